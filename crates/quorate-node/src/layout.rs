@@ -420,12 +420,12 @@ impl Layout {
             erasure,
             confirmation_count,
         };
-        let share_files = (host.iter_parties())
+        let inherited_files = (host.iter_parties())
             .filter(|_| erasure == Some(Erasure::AllStores) && witnessed_version.is_none())
             .map(|party| {
                 (
                     party.get_roster().get_epoch_version(),
-                    party.list_share_files(),
+                    party.list_inherited_files(),
                 )
             });
         let task = StoreTask {
@@ -439,7 +439,7 @@ impl Layout {
             erasure: erasure.filter(|_| self.is_erasure_pending(chain)),
             intact_versions: self.intact_versions.clone(),
             witnessed_version,
-            share_files: share_files.collect(),
+            inherited_files: inherited_files.collect(),
             opened_roles,
         };
         if !task.is_empty() {
@@ -466,12 +466,12 @@ impl Layout {
             self.disk_state.confirmation_count = state.confirmation_count;
         }
         self.intact_versions.extend(outcome.intact_versions);
-        for (version, name) in outcome.missing_files {
+        for (version, name) in outcome.invalid_files {
             let mut parties = host.iter_parties_mut();
             if let Some(party) =
                 parties.find(|party| party.get_roster().get_epoch_version() == version)
             {
-                party.scrub_share_file(clock.read_time(), name);
+                party.scrub_file(clock.read_time(), name);
             }
         }
         self.lacks_opening_space =

@@ -16,9 +16,6 @@ use crate::event::{Event, EventSender};
 use crate::member_files::{erase_replaced_key, find_member_name};
 use crate::storage::{PartyStores, Storage, StorageError, StoreOwner};
 
-/// The most missing files per epoch that one task reports.
-const MAX_MISSING_FILE_COUNT: usize = 256;
-
 /// What the disk lacks of `chain`. No step depends on the success of another, except where that is stated.
 pub(crate) struct StoreTask {
     pub stores: PartyStores,
@@ -35,7 +32,7 @@ pub(crate) struct StoreTask {
     /// The first version of the epoch whose retirement the process has seen while it ran the successor.
     pub witnessed_version: Option<u32>,
     /// By the first version of a live epoch, the files on which [`Erasure::AllStores`] relies.
-    pub share_files: Vec<(u32, Vec<BlobName>)>,
+    pub inherited_files: Vec<(u32, Vec<BlobName>)>,
     pub opened_roles: Vec<Role>,
 }
 
@@ -58,8 +55,8 @@ pub(crate) struct StoreOutcome {
     pub has_kept_restored_store: bool,
     /// The additions to [`StoreTask::intact_versions`].
     pub intact_versions: Vec<u32>,
-    /// Those of [`StoreTask::share_files`] that have made the erasure fail.
-    pub missing_files: Vec<(u32, BlobName)>,
+    /// Those of [`StoreTask::inherited_files`] that have made the erasure fail.
+    pub invalid_files: Vec<(u32, BlobName)>,
     pub opened_stores: Vec<(Role, Storage, StoredState)>,
     /// The records of a retired store that the process has not opened, with the first version of its epoch.
     pub retired_store: Option<(u32, StoredState)>,
@@ -146,7 +143,7 @@ impl StoreTask {
         // On a full volume, the stores go before the chain. A start without both is one with a damaged disk.
         let chain_outcome = store_chain();
         let erasure_outcome = (self.erasure).map(|erasure| {
-            self.verify_share_files(&mut outcome.missing_files)?;
+            self.verify_inherited_files(&mut outcome.invalid_files)?;
             self.erase_stores(&name, erasure, &mut outcome.intact_versions)
         });
         chain_outcome.or_else(|_| store_chain())?;
@@ -162,17 +159,17 @@ impl StoreTask {
         Ok(())
     }
 
-    /// Fails unless all `share_files` exist, which repeats the erasure later. A running party notices a deleted file
-    /// only when it reads that, so it has to read `missing_files`.
-    fn verify_share_files(
+    /// Fails unless all `inherited_files` are whole, which repeats the erasure later. A running party notices a deleted
+    /// or corrupted file only when it reads that, so it has to read `invalid_files`.
+    fn verify_inherited_files(
         &self,
-        missing_files: &mut Vec<(u32, BlobName)>,
+        invalid_files: &mut Vec<(u32, BlobName)>,
     ) -> Result<(), StorageError> {
         let mut outcome = Ok(());
-        for (version, names) in &self.share_files {
-            let files = self.stores.iter_missing_files(*version, names);
-            for (name, error) in files.take(MAX_MISSING_FILE_COUNT) {
-                missing_files.push((*version, name));
+        for (version, names) in &self.inherited_files {
+            let files = self.stores.iter_invalid_files(*version, names);
+            for (name, error) in files {
+                invalid_files.push((*version, name));
                 outcome = Err(error);
             }
         }

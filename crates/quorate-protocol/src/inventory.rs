@@ -8,6 +8,8 @@ use std::iter::{once_with, repeat_n};
 use std::time::Duration;
 
 use itertools::chain;
+use quorate_api::plan::BundleId;
+use quorate_component::storage::BlobName;
 use quorate_transfer::content::BlobKind;
 use quorate_types::time::Timestamp;
 
@@ -83,11 +85,15 @@ impl<'a> Inventory<'a> {
         let (context, resources, runs) = (self.context, self.resources, self.runs);
         let (directory, content) = (&resources.directory, &resources.content);
         let results = &resources.results;
+        let missed_inputs = (directory.iter_missed_bundles()).filter(|bundle| {
+            find_stored_state(resources, bundle) != InputState::Held
+                && !resources.is_input_lost(bundle)
+        });
         let has_unknown_needs = || !directory.knows_needs(content, Knowledge::Decided);
         chain!(
             Decisions.repeat_items(usize::from(!directory.has_caught_up(context.now)), 0),
             iter_blob_items(resources),
-            MissedInput.repeat_items(resources.count_missed_inputs(), 0),
+            MissedInput.repeat_items(missed_inputs.count(), 0),
             Result.repeat_items(
                 results.count_missing_results(),
                 results.count_lost_results()
@@ -132,9 +138,9 @@ impl<'a> Inventory<'a> {
         (self.iter_missing_items()).all(|item| matches!(item.kind, Input | Share | PendingResult))
     }
 
-    /// Returns whether no item is missing, and no input or result is lost, which a retired store may still have.
-    pub(crate) fn has_all_shares(&self) -> bool {
-        (self.iter_items()).all(|item| item.is_lost && item.kind == ItemKind::PublicBlob)
+    /// Returns whether no item is missing or lost. Otherwise a retired store may have the only copy.
+    pub(crate) fn holds_all_items(&self) -> bool {
+        self.iter_items().next().is_none()
     }
 }
 
@@ -166,4 +172,50 @@ fn iter_blob_items(resources: &Resources) -> impl Iterator<Item = Item> {
 pub(crate) fn count_missing_shares(resources: &Resources) -> usize {
     let is_share = |item: &Item| matches!(item.kind, ItemKind::Share | ItemKind::InheritedShare);
     (iter_blob_items(resources).filter(|item| is_share(item) && !item.is_lost)).count()
+}
+
+/// Returns the files of the held items that an earlier epoch may have had. A running party notices their loss only
+/// when it reads them.
+pub(crate) fn list_inherited_files(resources: &Resources) -> Vec<BlobName> {
+    let (content, reshared) = (&resources.content, resources.inputs.get_reshared());
+    let blobs = content.iter_held_blobs().filter(|&digest| {
+        content.is_public(digest) || reshared.is_some_and(|inputs| inputs.is_moved_share(digest))
+    });
+    let results = resources.results.iter_stored_plans().map(BlobName::Result);
+    results.chain(blobs.map(BlobName::Content)).collect()
+}
+
+/// What this party has of one input.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum InputState {
+    /// Its whole share is on disk.
+    Held,
+    /// Its files are being read or written.
+    Pending,
+    Missing,
+    /// Too few parties hold the input to restore it.
+    Lost,
+    /// No job needs it any longer.
+    Released,
+}
+
+pub(crate) fn get_input_state(resources: &Resources, bundle: &BundleId) -> InputState {
+    match resources.content.is_referenced(bundle.header.digest) {
+        true => find_stored_state(resources, bundle),
+        false => InputState::Released,
+    }
+}
+
+fn find_stored_state(resources: &Resources, bundle: &BundleId) -> InputState {
+    let content = &resources.content;
+    let (blobs, is_complete) = resources.inputs.list_blobs(content, bundle);
+    if is_complete && blobs.iter().all(|&digest| content.is_held(digest)) {
+        InputState::Held
+    } else if blobs.iter().all(|&digest| content.is_stored(digest)) {
+        InputState::Pending
+    } else if resources.is_input_lost(bundle) {
+        InputState::Lost
+    } else {
+        InputState::Missing
+    }
 }

@@ -635,7 +635,7 @@ fn split_version(content: &[u8]) -> Option<(u32, &[u8])> {
 
 /// Returns the data in the `content` of a file, if its checksum is valid. That proves the data
 /// intact even if the version is corrupted.
-fn verify_content(name: BlobName, content: &Bytes) -> Option<Bytes> {
+pub(super) fn verify_content(name: BlobName, content: &Bytes) -> Option<Bytes> {
     let (checksum, data) = split_version(content)?.1.split_first_chunk()?;
     (*checksum == compute_checksum(name, data).0 && !is_misnamed(name, checksum))
         .then(|| content.slice(HEADER_SIZE_BYTES..))

@@ -10,7 +10,9 @@ use std::path::{Path, PathBuf};
 use quorate_component::storage::BlobName;
 use quorate_protocol::host::{has_stored_retirement, is_store_active};
 
-use super::blob_files::{get_result_directory, is_blob_file, list_directory_names, split_name};
+use super::blob_files::{
+    get_result_directory, is_blob_file, list_directory_names, split_name, verify_content,
+};
 use super::epochs::CHAIN_FILE_NAME;
 use super::record_store::LOG_FILE_NAME;
 use super::state_slots::{self, SLOT_SIZE_BYTES};
@@ -81,8 +83,8 @@ impl PartyStores {
         Ok(has_results(later_version)? || !has_results(owner.store.epoch_version)?)
     }
 
-    /// Yields those of `names` that have no accessible file in the store of the epoch that starts at `epoch_version`.
-    pub(crate) fn iter_missing_files(
+    /// Yields those of `names` that have no readable file with a valid checksum in the store of the epoch that starts at `epoch_version`.
+    pub(crate) fn iter_invalid_files(
         &self,
         epoch_version: u32,
         names: &[BlobName],
@@ -91,7 +93,12 @@ impl PartyStores {
         names.iter().filter_map(move |&name| {
             let (directory_name, digest) = split_name(name);
             let path = directory.join(directory_name).join(digest.to_string());
-            Some((name, fs::metadata(&path).with_path(&path).err()?))
+            let outcome = fs::read(&path).and_then(|content| {
+                verify_content(name, &content.into()).ok_or_else(|| {
+                    io::Error::new(ErrorKind::InvalidData, "its checksum is invalid")
+                })
+            });
+            Some((name, outcome.with_path(&path).err()?))
         })
     }
 

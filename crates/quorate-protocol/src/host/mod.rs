@@ -171,11 +171,11 @@ impl Host {
         })
     }
 
-    /// Returns whether a party that has recovered the retirement also holds all inputs and results. The retirement proves only
+    /// Returns whether a party that has recovered the retirement also holds all that its log needs. The retirement proves only
     /// that its epoch held them once: after an accepted loss of data, the restored stores of a retired epoch may have the only shares.
     pub fn check_recovered_shares(&mut self, now: Timestamp) -> bool {
         self.iter_parties_mut().any(|party| {
-            party.is_in_contact() && party.has_decided_retirement() && party.check_all_shares(now)
+            party.is_in_contact() && party.has_decided_retirement() && party.check_all_items(now)
         })
     }
 

@@ -229,28 +229,23 @@ impl Party {
         self.has_intact_state() && self.has_decided_retirement()
     }
 
-    /// Returns whether the party holds all inputs and results that its log names. A proven loss does not count.
-    pub(crate) fn check_all_shares(&mut self, now: Timestamp) -> bool {
-        let mut has_all_shares = false;
+    /// See [`Inventory::holds_all_items`].
+    pub(crate) fn check_all_items(&mut self, now: Timestamp) -> bool {
+        let mut holds_all_items = false;
         self.run_handler(now, |context, components| {
-            has_all_shares =
-                Inventory::new(context, &components.resources, &components.runs).has_all_shares();
+            holds_all_items =
+                Inventory::new(context, &components.resources, &components.runs).holds_all_items();
         });
-        has_all_shares
+        holds_all_items
     }
 
-    /// Returns the results and the reshared inputs whose files the party believes to have.
-    pub fn list_share_files(&self) -> Vec<BlobName> {
-        let resources = &self.components.resources;
-        let inputs = (resources.inputs.get_reshared().into_iter())
-            .flat_map(|inputs| inputs.iter_moved_blobs())
-            .filter(|&digest| resources.content.is_held(digest));
-        let results = resources.results.iter_stored_plans().map(BlobName::Result);
-        results.chain(inputs.map(BlobName::Content)).collect()
+    /// Returns the files that must be whole before a retired store is erased.
+    pub fn list_inherited_files(&self) -> Vec<BlobName> {
+        crate::inventory::list_inherited_files(&self.components.resources)
     }
 
-    /// Reads `name`, one of [`Self::list_share_files`], which starts its repair if the file is missing.
-    pub fn scrub_share_file(&mut self, now: Timestamp, name: BlobName) {
+    /// Reads `name`, one of [`Self::list_inherited_files`], which starts its repair if it is missing or corrupted.
+    pub fn scrub_file(&mut self, now: Timestamp, name: BlobName) {
         self.run_handler(now, |context, components| {
             let resources = &mut components.resources;
             match name {

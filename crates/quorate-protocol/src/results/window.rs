@@ -246,7 +246,7 @@ impl Results {
         let lacks_holders = requirement.is_final
             && !has_dealers
             && target.is_none()
-            && active.survey.holders.is_lost();
+            && active.survey.holders.loss_proof.is_lost();
         if let Some(own) = &own {
             let awaits_peers = requirement.has_snapshot
                 || (active.is_compared && !has_timed_out)
@@ -320,7 +320,7 @@ impl Results {
                 if active.derivation == Derivation::Ended {
                     active.derivation = Derivation::Allowed;
                 }
-                if active.survey.holders.is_unavailable()
+                if active.survey.holders.loss_proof.is_unavailable()
                     || (target.is_none() && active.survey.has_current_sharing())
                 {
                     self.events.push_back(ResultEvent::Unavailable(plan));

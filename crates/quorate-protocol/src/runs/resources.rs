@@ -97,30 +97,10 @@ impl Resources {
             || self.inputs.is_lost(&self.content, bundle.header.digest)
     }
 
-    /// See [`InputStore::list_blobs`].
-    pub(crate) fn list_input_blobs(&self, bundle: &BundleId) -> (Vec<Digest>, bool) {
-        self.inputs.list_blobs(&self.content, bundle)
-    }
-
     /// Discards the peers' denials of `bundle`, which may precede its upload to them.
     pub(crate) fn restart_loss_proof(&mut self, bundle: &BundleId) {
         (bundle.iter_content()).for_each(|id| self.content.restart_loss_proof(id.digest));
         self.inputs.restart_loss_proof(bundle.header.digest);
-    }
-
-    /// Returns the number of undecided inputs that this party lacks, although a receipt of its earlier disk
-    /// may still count for them.
-    pub(crate) fn count_missed_inputs(&self) -> usize {
-        let is_missing = |bundle: &BundleId| {
-            let (blobs, is_complete) = self.list_input_blobs(bundle);
-            let is_held =
-                is_complete && blobs.into_iter().all(|digest| self.content.is_held(digest));
-            !is_held && !self.is_input_lost(bundle)
-        };
-        self.directory
-            .iter_missed_bundles()
-            .filter(is_missing)
-            .count()
     }
 
     /// Returns the banks whose saved inputs to an unended `job` are proven to be gone.

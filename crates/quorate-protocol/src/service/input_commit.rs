@@ -16,11 +16,12 @@ use quorate_types::ids::{BankId, MemberId, encode_value};
 use quorate_types::roster::Roster;
 use quorate_types::time::Timestamp;
 
-use super::held_inputs::{AwaitedInputs, Holding};
+use super::held_inputs::AwaitedInputs;
 use super::reads::{Outcome, get_bank};
 use super::upload::{BundleState, Uploads};
 use crate::context::Context;
 use crate::directory::{Directory, Job, JobRegister, JobRegisters};
+use crate::inventory::InputState;
 use crate::runs::Resources;
 
 /// How far the time of an input may be ahead of this party's. The parties' own times differ by less.
@@ -68,14 +69,16 @@ pub(super) fn commit_input(
                 && matches!(proposal, InputProposal::Confirmation { .. });
             // The previous epoch runs such a job with its own shares.
             let holding = match directory.find_inherited_plan(job) {
-                Some(_) => Holding::Held,
+                Some(_) => InputState::Held,
                 None => awaited_inputs.watch_bundle(context, resources, id, &record.bundle),
             };
             match holding {
-                Holding::Held => {}
-                Holding::Pending => return Ok(None),
-                Holding::Lost if is_final => return Err(Refusal::JobClosed(id.clone())),
-                Holding::Missing | Holding::Lost => return Ok(Some(ResponseBody::InputMissing)),
+                InputState::Held | InputState::Released => {}
+                InputState::Pending => return Ok(None),
+                InputState::Lost if is_final => return Err(Refusal::JobClosed(id.clone())),
+                InputState::Missing | InputState::Lost => {
+                    return Ok(Some(ResponseBody::InputMissing));
+                }
             }
             let statement = InputSaved {
                 job: digest,

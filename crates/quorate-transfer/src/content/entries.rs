@@ -184,10 +184,10 @@ impl Entries {
         self.get_entry(digest).index_flags[index as usize]
     }
 
-    /// Returns the first durable blob after `digest`.
-    pub(super) fn find_next_file(&self, digest: Digest) -> Option<Digest> {
-        let mut later = (self.entries).range((Bound::Excluded(digest), Bound::Unbounded));
-        later.find_map(|(&digest, entry)| entry.is_durable().then_some(digest))
+    /// Yields the durable blobs from `start` on.
+    pub(super) fn iter_files(&self, start: Bound<Digest>) -> impl Iterator<Item = Digest> {
+        let later = self.entries.range((start, Bound::Unbounded));
+        later.filter_map(|(&digest, entry)| entry.is_durable().then_some(digest))
     }
 
     pub(super) fn has_named_needs(&self, digest: Digest, named_kind: BlobKind) -> bool {

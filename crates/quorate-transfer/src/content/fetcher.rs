@@ -126,7 +126,7 @@ impl Fetcher {
     pub(super) fn restart_loss_proof(&mut self, digest: Digest) {
         self.update_blob(digest, |blob| {
             if let Some(sources) = &mut blob.sources {
-                sources.restart_loss_proof();
+                sources.loss_proof = Default::default();
             }
         });
     }
@@ -137,7 +137,7 @@ impl Fetcher {
             .blobs
             .get(&digest)
             .and_then(|blob| blob.sources.as_ref());
-        sources.is_some_and(|sources| sources.is_unavailable())
+        sources.is_some_and(|sources| sources.loss_proof.is_unavailable())
     }
 
     /// Iterates over the missing blobs from `first` on that the previous roster epoch has not denied.

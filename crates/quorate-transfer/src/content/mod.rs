@@ -11,6 +11,7 @@ mod entries;
 mod fetcher;
 mod inherited;
 mod lane;
+mod loss_proof;
 mod message;
 mod needs;
 mod sources;
@@ -20,6 +21,7 @@ mod tests;
 mod volatile;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::Bound;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -40,10 +42,10 @@ pub use self::cache::BlobCache;
 use self::derived::DerivedBlobs;
 use self::entries::{Entries, FileState, Index};
 use self::fetcher::Fetcher;
+pub use self::loss_proof::LossProof;
 use self::message::PeerRequest;
 pub use self::message::{Message, Urgency, cancel_chunks};
 pub use self::needs::{BlobKind, MissingBlob, Need, NeedSet};
-pub use self::sources::LOSS_ROUND_COUNT;
 use crate::content::context::{Action, Context};
 
 /// The most blobs, and the most shares, whose repair goes ahead of uploads and jobs for a waiting client.
@@ -149,6 +151,11 @@ impl Content {
     /// Returns whether the blob is on disk, and has been read if the disk was restored.
     pub fn is_held(&self, digest: Digest) -> bool {
         self.entries.get_entry(digest).is_held()
+    }
+
+    /// Yields the blobs for which [`Self::is_held`] holds.
+    pub fn iter_held_blobs(&self) -> impl Iterator<Item = Digest> {
+        (self.entries.iter_files(Bound::Unbounded)).filter(|&digest| self.is_held(digest))
     }
 
     /// Returns whether the blob is on disk or being written.
@@ -460,8 +467,11 @@ impl Content {
         }
         self.next_scrub_at = context.now + SCRUB_INTERVAL;
         self.rewrite_derived_blobs(context);
-        self.scrub_position =
-            (self.entries.find_next_file(self.scrub_position)).unwrap_or_default();
+        let next_file = self
+            .entries
+            .iter_files(Bound::Excluded(self.scrub_position))
+            .next();
+        self.scrub_position = next_file.unwrap_or_default();
         self.read_file(context, self.scrub_position);
     }
 

@@ -6,10 +6,8 @@ use quorate_component::peers::timeouts::FETCH_RETRY_DELAYS;
 use quorate_component::retry::Backoff;
 use quorate_types::ids::{PartyId, PartySet};
 
+use super::LossProof;
 use crate::content::context::Context;
-
-/// One round is no proof of a loss: a copy may move to a peer that has already answered.
-pub const LOSS_ROUND_COUNT: u8 = 3;
 
 #[derive(Default)]
 pub(super) struct Sources {
@@ -17,17 +15,12 @@ pub(super) struct Sources {
     holders: Option<PartySet>,
     /// The peers that have failed in this round.
     excluded: PartySet,
-    /// Those of them that have answered that they do not hold the blob.
-    lacking: PartySet,
     /// The peers that were asked for a part of the current copy, or have sent one.
     contributors: PartySet,
     /// After a wrong hash, each copy comes from one peer, which identifies the faulty one.
     had_wrong_hash: bool,
     backoff: Backoff,
-    /// The number of consecutive rounds in which all parties were `lacking`.
-    lacking_round_count: u8,
-    /// Whether all responsive peers were `lacking` in the last round.
-    is_unavailable: bool,
+    pub(super) loss_proof: LossProof,
 }
 
 impl Sources {
@@ -54,24 +47,13 @@ impl Sources {
 
     /// Returns whether every other party has repeatedly answered that it has no copy.
     pub(super) fn is_lost(&self) -> bool {
-        self.holders.is_none() && self.lacking_round_count >= LOSS_ROUND_COUNT
+        self.holders.is_none() && self.loss_proof.is_lost()
     }
 
     /// Makes a proof of loss need another round, because `peer` may have returned with a copy.
     pub(super) fn discard_denial(&mut self, peer: PartyId) {
-        self.lacking = self.lacking.without_party(peer);
+        self.loss_proof.discard_denial(peer);
         self.excluded = self.excluded.without_party(peer);
-        self.lacking_round_count = self.lacking_round_count.min(LOSS_ROUND_COUNT - 1);
-    }
-
-    /// Discards the denials of all rounds.
-    pub(super) fn restart_loss_proof(&mut self) {
-        self.lacking = PartySet::default();
-        (self.lacking_round_count, self.is_unavailable) = (0, false);
-    }
-
-    pub(super) fn is_unavailable(&self) -> bool {
-        self.is_unavailable
     }
 
     pub(super) fn record_request(&mut self, peer: PartyId) {
@@ -80,14 +62,12 @@ impl Sources {
 
     pub(super) fn record_chunk(&mut self, peer: PartyId) {
         self.contributors.insert(peer);
-        (self.lacking_round_count, self.is_unavailable) = (0, false);
+        self.loss_proof = LossProof::default();
     }
 
     pub(super) fn record_failure(&mut self, peer: PartyId, is_lacking: bool) {
         self.excluded.insert(peer);
-        if is_lacking {
-            self.lacking.insert(peer);
-        }
+        self.loss_proof.record_answer(peer, is_lacking);
     }
 
     pub(super) fn record_wrong_hash(&mut self) {
@@ -100,11 +80,7 @@ impl Sources {
 
     /// Makes all peers candidates again, and returns the delay before the next round.
     pub(super) fn finish_round(&mut self, context: &Context) -> Duration {
-        self.is_unavailable = (context.responsive_peers - self.lacking).is_empty();
-        self.lacking_round_count = match std::mem::take(&mut self.lacking) == context.peers {
-            true => self.lacking_round_count.saturating_add(1),
-            false => 0,
-        };
+        (self.loss_proof).finish_round(context.peers, context.responsive_peers, 0);
         self.excluded = PartySet::default();
         self.backoff.record_failure(FETCH_RETRY_DELAYS)
     }

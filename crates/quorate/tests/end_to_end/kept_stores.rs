@@ -210,9 +210,9 @@ fn a_party_that_was_paused_at_the_retirement_keeps_its_store_while_a_result_is_m
     assert!(has_first_store(), "the store is erased");
 }
 
-#[test]
-#[ignore = "second tier"]
-fn a_party_that_was_paused_at_the_retirement_repairs_missing_files_and_erases_its_store() {
+/// Pauses alder during a retirement and runs `script` in its second store. Expects that it restores every file
+/// before it erases its first store.
+fn verify_repair_before_erasure(script: &str) {
     let consortium = &mut start_with_two_results();
     // The scrub reads one result per 10 s, and so cannot find all files during the observation.
     let result_count = 20;
@@ -231,7 +231,13 @@ fn a_party_that_was_paused_at_the_retirement_repairs_missing_files_and_erases_it
     std::thread::sleep(OBSERVATION_TIME);
     (consortium.run_as(DESK, "job cancel open")).expect_success();
     wait_for_erasure(consortium, &["birch", "state"]);
-    run_script(consortium, "alder", "rm data/epochs/1/results/*");
+    let store_directory = "alder/data/epochs/1";
+    run_script(
+        consortium,
+        store_directory,
+        "sha256sum content/* > ../../../content.sums",
+    );
+    run_script(consortium, store_directory, script);
     consortium.signal_party("alder", Signal::CONT);
     let has_first_store = || consortium.get_path("alder/data/records.log").exists();
     let started_at = Instant::now();
@@ -239,9 +245,30 @@ fn a_party_that_was_paused_at_the_retirement_repairs_missing_files_and_erases_it
         !has_first_store() || started_at.elapsed() > 6 * OBSERVATION_TIME
     });
     assert!(!has_first_store(), "the store is kept");
-    let entries = fs::read_dir(consortium.get_path("alder/data/epochs/1/results")).unwrap();
-    let files = (entries.flatten()).filter(|entry| entry.path().extension().is_none());
-    assert_eq!(files.count(), result_count);
+    consortium.kill_party("alder");
+    let checks = [
+        "sha256sum --check ../../../content.sums",
+        &format!("test $(find results -type f -size +1c ! -name '*.tmp' | wc -l) = {result_count}"),
+    ];
+    run_script(consortium, store_directory, &checks.join(" && "));
+}
+
+#[test]
+#[ignore = "second tier"]
+fn a_party_that_was_paused_at_the_retirement_repairs_missing_files_and_erases_its_store() {
+    verify_repair_before_erasure("rm results/*");
+}
+
+#[test]
+#[ignore = "second tier"]
+fn a_party_that_was_paused_at_the_retirement_repairs_truncated_files_and_erases_its_store() {
+    verify_repair_before_erasure("truncate --size 1 results/*");
+}
+
+#[test]
+#[ignore = "second tier"]
+fn a_party_that_was_paused_at_the_retirement_repairs_its_public_blobs_and_erases_its_store() {
+    verify_repair_before_erasure("rm content/*");
 }
 
 #[test]

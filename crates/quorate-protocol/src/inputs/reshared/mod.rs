@@ -97,13 +97,6 @@ impl ResharedInputs {
         self.queue.lacks_approval(header)
     }
 
-    /// Yields the blobs with this party's shares of the inputs that have moved.
-    pub(crate) fn iter_moved_blobs(&self) -> impl Iterator<Item = Digest> {
-        (self.replacements.keys())
-            .filter_map(|&header| self.shares.list_share_blobs(header))
-            .flatten()
-    }
-
     /// Returns whether the input with `header` waits for the parties of the previous epoch.
     pub(crate) fn is_moving(&self, header: Digest) -> bool {
         self.queue.get_state(header) == Some(queue::MoveState::Pending)

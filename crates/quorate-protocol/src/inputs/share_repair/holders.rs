@@ -2,7 +2,7 @@
 
 use quorate_component::peers::timeouts::HOLDER_QUERY_INTERVALS;
 use quorate_component::retry::Backoff;
-use quorate_transfer::content::LOSS_ROUND_COUNT;
+use quorate_transfer::content::LossProof;
 use quorate_types::ids::{PartyId, PartySet};
 use quorate_types::time::Timestamp;
 
@@ -11,12 +11,7 @@ use crate::context::Context;
 #[derive(Default)]
 pub(crate) struct Holders {
     holders: PartySet,
-    /// The peers that have said since the last query that they have no share.
-    lacking: PartySet,
-    /// The number of consecutive queries after which too few parties could be holders.
-    lacking_round_count: u8,
-    /// Whether too few responsive peers could be holders after the last query.
-    is_unavailable: bool,
+    pub loss_proof: LossProof,
     backoff: Backoff,
     next_query_at: Timestamp,
 }
@@ -26,36 +21,16 @@ impl Holders {
         self.holders
     }
 
-    pub(crate) fn is_lost(&self) -> bool {
-        self.lacking_round_count >= LOSS_ROUND_COUNT
-    }
-
-    /// Makes a proof of loss need another round, because a peer may have returned with a copy.
-    pub(crate) fn discard_denials(&mut self) {
-        self.lacking = PartySet::default();
-        self.lacking_round_count = self.lacking_round_count.min(LOSS_ROUND_COUNT - 1);
-    }
-
-    /// Discards the denials of all rounds.
-    pub(crate) fn restart_loss_proof(&mut self) {
-        self.lacking = PartySet::default();
-        (self.lacking_round_count, self.is_unavailable) = (0, false);
-    }
-
-    pub(crate) fn is_unavailable(&self) -> bool {
-        self.is_unavailable
-    }
-
     pub(crate) fn record_offer(&mut self, peer: PartyId) {
         self.holders.insert(peer);
-        self.lacking = self.lacking.without_party(peer);
+        self.loss_proof.record_answer(peer, false);
     }
 
     /// Records that `peer` cannot help. With `is_lacking`, it has no share.
     pub(crate) fn record_refusal(&mut self, peer: PartyId, is_lacking: bool) {
         self.holders = self.holders.without_party(peer);
         if is_lacking {
-            self.lacking.insert(peer);
+            self.loss_proof.record_answer(peer, true);
         }
     }
 
@@ -70,12 +45,7 @@ impl Holders {
         if context.now < self.next_query_at {
             return false;
         }
-        let possible_holders = context.peers - std::mem::take(&mut self.lacking);
-        self.is_unavailable = (possible_holders & context.responsive_peers).len() <= threshold;
-        self.lacking_round_count = match possible_holders.len() <= threshold {
-            true => self.lacking_round_count.saturating_add(1),
-            false => 0,
-        };
+        (self.loss_proof).finish_round(context.peers, context.responsive_peers, threshold);
         let interval = self.backoff.record_failure(HOLDER_QUERY_INTERVALS);
         // Further holders then only serve as substitutes for slow or faulty ones.
         self.next_query_at = context.now

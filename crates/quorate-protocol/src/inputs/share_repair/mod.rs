@@ -135,18 +135,19 @@ impl ShareRepair {
 
     /// Returns whether so many parties have repeatedly denied a share that at most t can have one.
     pub(super) fn is_lost(&self, id: PartId) -> bool {
-        (self.missing_parts.get(&id)).is_some_and(|missing| missing.holders.is_lost())
+        (self.missing_parts.get(&id)).is_some_and(|missing| missing.holders.loss_proof.is_lost())
     }
 
     pub(super) fn restart_loss_proof(&mut self, id: PartId) {
         if let Some(missing) = self.missing_parts.get_mut(&id) {
-            missing.holders.restart_loss_proof();
+            missing.holders.loss_proof = Default::default();
         }
     }
 
     /// Returns whether at most t responsive parties can have a share.
     pub(super) fn is_unavailable(&self, id: PartId) -> bool {
-        (self.missing_parts.get(&id)).is_some_and(|missing| missing.holders.is_unavailable())
+        (self.missing_parts.get(&id))
+            .is_some_and(|missing| missing.holders.loss_proof.is_unavailable())
     }
 
     /// Replaces the parts to repair, and looks for their holders.
@@ -196,7 +197,7 @@ impl ShareRepair {
                 (missing.postponed_at).min(missing.missing_since + max_postponement);
             if context.now - waiting_since >= delay && is_active(urgency) {
                 // Lost parts must not use up the queries of the others.
-                overdue_parts.push((missing.holders.is_lost(), urgency, id));
+                overdue_parts.push((missing.holders.loss_proof.is_lost(), urgency, id));
             }
             if std::mem::replace(&mut missing.urgency, urgency).get_lane_index() != lane_index {
                 self.cancel_requests(context, |part, _| part == id);
@@ -219,11 +220,8 @@ impl ShareRepair {
 
     pub(super) fn handle_peer_returned(&mut self, context: &mut Context, peer: PartyId) {
         self.cancel_requests(context, |_, helpers| helpers.contains(peer));
-        let holders = self
-            .missing_parts
-            .values_mut()
-            .map(|part| &mut part.holders);
-        (holders.filter(|holders| holders.is_lost())).for_each(Holders::discard_denials);
+        let proofs = (self.missing_parts.values_mut()).map(|part| &mut part.holders.loss_proof);
+        (proofs.filter(|proof| proof.is_lost())).for_each(|proof| proof.discard_denial(peer));
     }
 
     pub(super) fn handle_offer(&mut self, peer: PartyId, id: PartId) {
