@@ -31,8 +31,8 @@ use self::components::Components;
 pub use self::event::PartyEvent;
 use crate::action::{Action, Outbox, TaskOutput};
 use crate::context::Context;
-use crate::directory::DirectoryConfig;
 pub use crate::directory::SeriesOutcomes;
+use crate::directory::{CarriedInputs, DirectoryConfig};
 use crate::message::{Forward, Message};
 use crate::read_retries::ReadRetries;
 use crate::service::Requester;
@@ -392,7 +392,12 @@ impl Party {
             has_rejoined_jobs: self.components.resources.engine.count_rejoining_jobs() == Some(0),
             responsive_peer_count: self.router.get_responsive_peers().len(),
             archived_job_count: (self.components.resources.directory.get_archive()).get_job_count(),
-            program_bytes: self.components.resources.directory.get_program_bytes(),
+            program_bytes: self
+                .components
+                .resources
+                .directory
+                .get_programs()
+                .get_size_bytes(),
             forwarded_bytes: self.forwarded_bytes,
             is_sealed: directory.get_registers().is_sealed(),
             has_predecessor: self.components.target.is_some(),
@@ -406,7 +411,7 @@ impl Party {
 
     /// Returns the outcomes of the single jobs and of each series.
     pub fn summarize_outcomes(&self) -> Vec<SeriesOutcomes> {
-        self.components.resources.directory.summarize_outcomes()
+        CarriedInputs::new(&self.components.resources.directory).summarize_outcomes()
     }
 
     /// Returns the first violated invariant of any component. The time is linear in the number of jobs.

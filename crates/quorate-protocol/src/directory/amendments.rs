@@ -299,7 +299,7 @@ pub(super) struct ChainEnds {
     /// The confirmed wall time of the last tick.
     ticked_at: Timestamp,
     /// The version of the roster that the ends name.
-    pub roster_version: u32,
+    roster_version: u32,
 }
 
 impl ChainEnds {
@@ -308,6 +308,10 @@ impl ChainEnds {
             roster_version,
             ..Self::default()
         }
+    }
+
+    pub(super) fn set_roster_version(&mut self, version: u32) {
+        self.roster_version = version;
     }
 
     /// Proposes to end the chains of the open occurrences and their successors whose time has come.

@@ -12,7 +12,7 @@ use quorate_types::time::Timestamp;
 
 use super::announcements::{MAX_ANNOUNCED_ITEM_COUNT, MAX_SCANNED_JOB_COUNT, SCAN_INTERVAL};
 use super::archive::encode_versioned;
-use super::{Directory, Job, JobRegisters};
+use super::{CarriedInputs, Directory, EndTimes, Job, JobRegisters};
 use crate::context::Context;
 use quorate_agreement::register::RemovalKind;
 
@@ -61,7 +61,9 @@ impl Archiver {
                 entry.ended_at = latest_time
                     .filter(|_| {
                         entry.failure.is_none()
-                            && directory.find_decided_end_time(id, false).is_none()
+                            && EndTimes::new(directory)
+                                .find_decided_time(id, false)
+                                .is_none()
                     })
                     .map_or(entry.ended_at, |time| time.min(entry.ended_at));
                 Some((id.to_group(), entry, record))
@@ -89,12 +91,12 @@ impl Archiver {
             // A backup that has copied `results/` before that write needs the snapshot.
             && job.result_written_at.is_none_or(|time| context.now >= time + self.delay)
             // The register could otherwise decide, and a client show, another time than the entry has.
-            && directory.is_end_time_decided(id)
+            && EndTimes::new(directory).is_decided(id)
             // An archived job expires by the wall time alone. Only its creator ends it before it is due.
             && needed_until.is_some_and(|time| time <= wall_time || directory.has_signed_cancellation(job))
             // The plain ID of a series names an occurrence until the next one opens.
             && successor.is_none_or(|job| job.instance.get_opening_time() <= wall_time)
-            && !directory.is_carry_source(id)
+            && !CarriedInputs::new(directory).is_carry_source(id)
             && directory.has_signed_definition(id, job)
     }
 }

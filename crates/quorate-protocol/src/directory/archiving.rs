@@ -18,7 +18,7 @@ use super::archive::{
     ArchiveEntry, EntryDetails, PlanSummary, decode_versioned, encode_versioned, find_encoding,
 };
 use super::list_changes::iter_carried_lists;
-use super::{Directory, FAILURE_PREFIX, Job, JobRegisters, LocalEndTimes, SUCCESS_PREFIX};
+use super::{Directory, EndTimes, Job, JobRegisters, LocalEndTimes};
 use crate::context::Context;
 
 impl Directory {
@@ -28,7 +28,10 @@ impl Directory {
         context: &Context,
         job: &Job,
     ) -> Option<(ArchiveEntry, Bytes)> {
-        let (plan, ended_at) = (job.get_plan()?, self.find_end_time(context, job)?);
+        let (plan, ended_at) = (
+            job.get_plan()?,
+            EndTimes::new(self).find_end_time(context, job)?,
+        );
         let reports = Vec::from_iter(self.iter_reports(&job.get_id()));
         let report_count = job.get_report_set().map_or(0, |set| set.reports.len());
         let ended_count = reports.iter().filter(|report| report.has_ended()).count();
@@ -46,7 +49,7 @@ impl Directory {
                     &plan.value.job,
                     plan.value.inputs.iter().map(Option::as_ref),
                 ),
-                layer_count: (self.find_decided_layer_count(&job.get_id()))
+                layer_count: (EndTimes::new(self).find_decided_layer_count(&job.get_id()))
                     .filter(|_| job.get_failure().is_none()),
             },
             record: ContentId::from_bytes(&record),
@@ -76,18 +79,12 @@ impl Directory {
         content: &mut Content,
         stored: &StoredState,
     ) {
-        self.failure_times = LocalEndTimes::new(stored, FAILURE_PREFIX);
-        self.success_times = LocalEndTimes::new(stored, SUCCESS_PREFIX);
+        self.local_end_times = LocalEndTimes::new(stored);
         let entries = self.registers.iter_archive_entries();
         let entries = entries.filter_map(|(group, data)| Some((JobId::from_group(group)?, data)));
         for (id, data) in Vec::from_iter(entries.map(|(id, data)| (id, data.clone()))) {
             self.insert_archived_job(context, content, &id, data);
         }
-    }
-
-    /// Returns whether every archive entry has decoded. One that has not may need any blob or key.
-    pub(super) fn is_archive_indexed(&self) -> bool {
-        !self.archive.has_unknown_entry
     }
 
     /// Applies the encoded entry `data` of the job `id`, and releases its inputs.
@@ -114,8 +111,7 @@ impl Directory {
         self.history.insert_job(id, entry.summary.opened_at);
         (self.history).record_outcome(id, &entry.summary, entry.closing, entry.failure.is_some());
         self.history.remove_candidate(id);
-        self.failure_times.remove_job(context, id);
-        self.success_times.remove_job(context, id);
+        self.local_end_times.remove_job(context, id);
         let is_equal = |job: &Job| {
             job.get_plan().is_some_and(|plan| plan.digest == entry.plan)
                 && job.get_failure().or(entry.failure.as_ref()).is_none()

@@ -3,6 +3,8 @@
 //! The registers defer such a value until it is admitted here, or has t+1 witnesses. Each check must therefore
 //! pass eventually for a value of an unaltered party, without the support of any further party.
 
+mod slots;
+
 use quorate_agreement::register::{ProofRequirement, RegisterKey};
 use quorate_api::plan::{Closing, SlotValue};
 use quorate_api::specification::{Definition, JobInstance};
@@ -32,7 +34,7 @@ fn find_job_register(key: &RegisterKey) -> Option<JobRegister> {
 }
 
 /// What this party's own state says about a claimed value.
-pub(super) enum Verdict {
+enum Verdict {
     /// No unaltered party has chosen it, although it may have seemed so earlier.
     Rejected,
     Unproven,
@@ -42,7 +44,7 @@ pub(super) enum Verdict {
 }
 
 impl Verdict {
-    pub(super) fn from_proof(is_proven: bool) -> Self {
+    fn from_proof(is_proven: bool) -> Self {
         if is_proven {
             Self::Proven
         } else {
@@ -83,8 +85,9 @@ impl Directory {
         for (key, value) in values {
             let verdict = match (&id, JobRegister::from_index(key.index)) {
                 (Some(id), Some(register)) => {
-                    is_past_deadline = is_past_deadline || self.is_past_deadline(id, now);
-                    self.verify_job_value((id, register), &value, (now, is_past_deadline))
+                    let verifier = ValueVerifier { directory: self };
+                    is_past_deadline = is_past_deadline || verifier.is_past_deadline(id, now);
+                    verifier.verify_job_value((id, register), &value, (now, is_past_deadline))
                 }
                 _ if is_roster_key(&key)
                     && self.members.verify_value(&self.registers, &key, &value) =>
@@ -114,7 +117,14 @@ impl Directory {
             && self.roster.get_party(definition.signer).is_none()
             && definition.verify_stored_signature(&self.roster).is_ok()
     }
+}
 
+/// Judges the claimed values of jobs by this party's own state.
+struct ValueVerifier<'a> {
+    directory: &'a Directory,
+}
+
+impl ValueVerifier<'_> {
     fn verify_job_value(
         &self,
         (id, register): (&JobId, JobRegister),
@@ -123,22 +133,25 @@ impl Directory {
     ) -> Verdict {
         let may_end = || {
             is_past_deadline
-                || self.is_cancelled(id)
-                || (self.jobs.get(id))
+                || self.directory.is_cancelled(id)
+                || (self.directory.jobs.get(id))
                     .is_some_and(|job| job.get_end_support(register) > EndSupport::None)
         };
         Verdict::from_proof(match register {
             JobRegister::Definition => postcard::from_bytes(value)
-                .is_ok_and(|definition| self.verify_definition(id, &definition)),
-            JobRegister::Amendment { .. } => self.verify_chain_value(id, value, now),
+                .is_ok_and(|definition| self.directory.verify_definition(id, &definition)),
+            JobRegister::Amendment { .. } => self.directory.verify_chain_value(id, value, now),
             JobRegister::Closing => match postcard::from_bytes(value) {
                 Ok(closing @ Closing::Run { key_epoch, .. }) => {
                     may_end()
-                        && closing.find_roster(&self.roster).is_some()
-                        && (self.is_inherited_run(&closing)
-                            || self.keys.has_known_epoch(&self.registers, key_epoch))
+                        && closing.find_roster(&self.directory.roster).is_some()
+                        && (self.directory.is_inherited_run(&closing)
+                            || self
+                                .directory
+                                .keys
+                                .has_known_epoch(&self.directory.registers, key_epoch))
                 }
-                _ => self.verify_cancellation(id, value),
+                _ => self.directory.verify_cancellation(id, value),
             },
             JobRegister::Slot { bank, position } => {
                 return self.verify_slot_value((id, bank, position), value, may_end);
@@ -150,18 +163,21 @@ impl Directory {
     /// Returns whether the deadline of the job `id` is not after the wall time `now`. Under any amendment, it is
     /// within the period of an occurrence.
     fn is_past_deadline(&self, id: &JobId, now: Timestamp) -> bool {
-        let Some(definition) = self.get_definition(id) else {
+        let Some(definition) = self.directory.get_definition(id) else {
             return false;
         };
         let occurrence = id.get_occurrence();
         if occurrence.is_some() && occurrence < definition.value.find_occurrence(now) {
             return true;
         }
-        let instance =
-            (self.find_instance(id).map(|(instance, _)| instance)).unwrap_or(JobInstance {
-                definition,
-                occurrence,
-            });
+        let instance = (self
+            .directory
+            .find_instance(id)
+            .map(|(instance, _)| instance))
+        .unwrap_or(JobInstance {
+            definition,
+            occurrence,
+        });
         instance.get_deadline() <= now
     }
 }

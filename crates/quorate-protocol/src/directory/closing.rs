@@ -13,7 +13,7 @@ use quorate_transfer::content::Content;
 use quorate_types::ids::{BankId, encode_value};
 
 use super::amendments::encode_closing;
-use super::{Directory, JobRegister, JobRegisters};
+use super::{CarriedInputs, Directory, JobRegister, JobRegisters};
 use crate::context::Context;
 
 /// How far this party supports the end of a register.
@@ -110,7 +110,7 @@ impl Directory {
                 encode_value(&SlotValue::Excluded)
             }
             JobRegister::Slot { bank, position: 0 } => {
-                encode_value(&self.find_carried_value(&job.instance, bank)?)
+                encode_value(&CarriedInputs::new(self).find_carried_value(&job.instance, bank)?)
             }
             JobRegister::Slot { .. } => encode_value(&SlotValue::Closed),
             _ => {

@@ -4,8 +4,13 @@
 //! vote and start ballots, which lowers the throughput. A job beyond the window therefore opens no register.
 //! It still proposes the end of one that is open, so the window of one party never delays that of another.
 
+use std::collections::BTreeMap;
+
+use quorate_agreement::register::Registers;
+
 use super::closing::EndSupport;
-use super::{Directory, Job, JobId, JobRegisters};
+use super::open_jobs::OpenJobs;
+use super::{Job, JobId, JobRegisters};
 
 /// No further job is admitted while the closing jobs have this many undecided registers.
 const MAX_REGISTER_COUNT: usize = 8192;
@@ -46,35 +51,32 @@ impl ClosingWindow {
         }
         has_capacity
     }
-}
 
-impl Directory {
     /// Admits the jobs that wait for the window, or whose proposals were refused, in an order that all parties share.
-    pub(super) fn admit_closing_jobs(&mut self) {
-        let (mut window, mut queue) = (ClosingWindow::default(), Vec::new());
-        for (id, job) in self.iter_open_jobs() {
-            if job.ends.closing_support > EndSupport::None {
-                window.add_registers(job, self.registers.iter_pending(&id.to_group()).count());
-                queue.push((get_position(job), id));
-            }
+    /// Returns those jobs.
+    pub(super) fn admit_waiting_jobs(
+        &mut self,
+        (jobs, open_jobs): (&mut BTreeMap<JobId, Job>, &OpenJobs),
+        registers: &Registers,
+    ) -> Vec<JobId> {
+        *self = Self::default();
+        let mut queue = Vec::from_iter(open_jobs.iter_ending_jobs());
+        for &id in &queue {
+            self.add_registers(&jobs[id], registers.iter_pending(&id.to_group()).count());
         }
-        queue.sort_unstable();
-        let is_waiting = |job: &Job| !job.ends.is_admitted || job.ends.has_refusal;
-        let waiting_jobs: Vec<(usize, JobId)> = (queue.into_iter().enumerate())
-            .filter(|(_, (_, id))| is_waiting(&self.jobs[*id]))
-            .map(|(index, (_, id))| (index, id.clone()))
-            .collect();
-        for (index, id) in waiting_jobs {
-            let Some(job) = self.jobs.get_mut(&id) else {
-                continue;
-            };
+        queue.sort_by_cached_key(|&id| get_position(&jobs[id]));
+        let mut admitted_ids = Vec::new();
+        for (index, id) in queue.into_iter().enumerate() {
             // An end that the peers cannot verify needs their own proposals, so the first job never waits.
-            if window.admit_job(job) || index == 0 {
+            if let Some(job) = jobs.get_mut(id)
+                && (!job.ends.is_admitted || job.ends.has_refusal)
+                && (self.admit_job(job) || index == 0)
+            {
                 job.ends.is_admitted = true;
-                self.changed_jobs.insert(id);
+                admitted_ids.push(id.clone());
             }
         }
-        self.closing_window = window;
+        admitted_ids
     }
 }
 

@@ -7,13 +7,14 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use quorate_agreement::register::Registers;
 use quorate_api::job_id::JobId;
 use quorate_api::limits::MAX_CLOCK_SKEW;
 use quorate_types::ids::{Digest, PlanDigest, encode_value};
 use quorate_types::time::Timestamp;
 use serde::{Deserialize, Serialize};
 
-use super::{Directory, Job, JobRegister, JobRegisters};
+use super::{Directory, Job, JobRegister, JobRegisters, LocalEndTimes};
 use crate::context::Context;
 
 /// The delay before the first party proposes, and from each party to the next.
@@ -60,19 +61,38 @@ impl EndTimeProposals {
     }
 }
 
-impl Directory {
+/// Reads when and how jobs have ended.
+pub(crate) struct EndTimes<'a> {
+    registers: &'a Registers,
+    local_times: &'a LocalEndTimes,
+}
+
+impl<'a> EndTimes<'a> {
+    pub(crate) fn new(directory: &'a Directory) -> Self {
+        Self {
+            registers: &directory.registers,
+            local_times: &directory.local_end_times,
+        }
+    }
+
+    /// Returns whether this party has recorded that it had every result of the job `id`, also before it started.
+    pub(crate) fn has_local_success(&self, id: &JobId) -> bool {
+        self.local_times.get_time(id, false).is_some()
+    }
+
+    /// Returns whether this party has recorded a failure of the job `id`, also before it started.
+    pub(crate) fn has_local_failure(&self, id: &JobId) -> bool {
+        self.local_times.get_time(id, true).is_some()
+    }
+
     /// Returns the wall time at which `job` ended, without regard to the times of its stored results.
     pub(crate) fn find_end_time(&self, context: &Context, job: &Job) -> Option<Timestamp> {
         let (id, has_failed) = (job.get_id(), job.get_failure().is_some());
         let seen_at = context.wall_clock.offset.to_wall_time(job.get_end_time()?);
-        let local_times = match has_failed {
-            true => &self.failure_times,
-            false => &self.success_times,
-        };
-        let local_time =
-            (local_times.get_time(&id)).or((!context.wall_clock.is_unconfirmed).then_some(seen_at));
+        let local_time = (self.local_times.get_time(&id, has_failed))
+            .or((!context.wall_clock.is_unconfirmed).then_some(seen_at));
         // A peer can claim any decision, and a time in the future would postpone the job's deletion.
-        let decided_time = (self.find_decided_end_time(&id, has_failed)).filter(|&time| {
+        let decided_time = (self.find_decided_time(&id, has_failed)).filter(|&time| {
             context.wall_clock.is_unconfirmed || time <= context.get_wall_time() + MAX_CLOCK_SKEW
         });
         match id.get_report() {
@@ -82,7 +102,7 @@ impl Directory {
     }
 
     /// Returns the decided end time of the job `id` or of its set, unless its proposer saw the other outcome.
-    pub(crate) fn find_decided_end_time(&self, id: &JobId, has_failed: bool) -> Option<Timestamp> {
+    pub(crate) fn find_decided_time(&self, id: &JobId, has_failed: bool) -> Option<Timestamp> {
         let end = self.get_decided_end(id)?;
         (end.has_failed == has_failed).then_some(end.time)
     }
@@ -96,11 +116,24 @@ impl Directory {
     }
 
     /// Returns whether the register of the end time of the job `id`, or of its set, is decided.
-    pub(crate) fn is_end_time_decided(&self, id: &JobId) -> bool {
+    pub(crate) fn is_decided(&self, id: &JobId) -> bool {
         let key = id.with_report(None).to_register_key(JobRegister::EndTime);
         self.registers.get_decision(&key).is_some()
     }
 
+    /// Returns whether a party has recorded that it had every committed result of the job `id`, or of its set.
+    pub(crate) fn has_decided_success(&self, id: &JobId) -> bool {
+        self.get_decided_end(id).is_some_and(|end| !end.has_failed)
+    }
+
+    fn get_decided_end(&self, id: &JobId) -> Option<EndTime> {
+        let key = id.with_report(None).to_register_key(JobRegister::EndTime);
+        // The appended byte stands for an omitted `layer_count`.
+        postcard::from_bytes(&[&self.registers.get_decision(&key)?[..], &[0]].concat()).ok()
+    }
+}
+
+impl Directory {
     /// Proposes that the job `id` has ended at `time`, unless its register has a proposal. A job without
     /// a `layer_count` has failed.
     pub(crate) fn propose_end_time(
@@ -122,17 +155,6 @@ impl Directory {
         }
     }
 
-    /// Returns whether a party has recorded that it had every committed result of the job `id`, or of its set.
-    pub(crate) fn has_recorded_success(&self, id: &JobId) -> bool {
-        self.get_decided_end(id).is_some_and(|end| !end.has_failed)
-    }
-
-    fn get_decided_end(&self, id: &JobId) -> Option<EndTime> {
-        let key = id.with_report(None).to_register_key(JobRegister::EndTime);
-        // The appended byte stands for an omitted `layer_count`.
-        postcard::from_bytes(&[&self.registers.get_decision(&key)?[..], &[0]].concat()).ok()
-    }
-
     /// Proposes the end times that no other party has. `get_result` returns when this party
     /// stored the committed result of a plan, if it has, and the number of its layers.
     pub(crate) fn propose_end_times(
@@ -144,7 +166,8 @@ impl Directory {
             return;
         }
         for id in std::mem::take(&mut self.end_time_proposals.new_jobs) {
-            let ended_at = (self.jobs.get(&id)).and_then(|job| self.find_end_time(context, job));
+            let ended_at = (self.jobs.get(&id))
+                .and_then(|job| EndTimes::new(self).find_end_time(context, job));
             let age = ended_at.map_or(Duration::ZERO, |time| context.get_wall_time() - time);
             self.end_time_proposals.schedule_job(context, id, age);
         }
@@ -175,7 +198,7 @@ impl Directory {
         job: &Job,
         get_result: impl Fn(&Context, PlanDigest) -> Option<(Timestamp, u32)>,
     ) -> Option<(Timestamp, Option<u32>)> {
-        let time = self.find_end_time(context, job)?;
+        let time = EndTimes::new(self).find_end_time(context, job)?;
         if job.get_failure().is_some() {
             return Some((time, None));
         }

@@ -23,7 +23,7 @@ use rand::SeedableRng;
 use serde::Serialize;
 
 use super::tests::build_plan;
-use super::{DecodedProgram, Directory, Job, JobRegister, JobRegisters, KeyEpochs};
+use super::{DecodedProgram, Directory, Job, JobRegister, JobRegisters, KeyEpochs, ProgramLoader};
 use crate::action::Outbox;
 use crate::context::Context;
 use crate::inputs::{InputSums, MaskedInputs};
@@ -82,9 +82,9 @@ pub(crate) fn create_resources(context: &mut Context) -> Resources {
     );
     let mut job = Job::new(&directory.roster, build_plan().job, 3);
     job.keep_definition(context.now, &mut content);
-    directory.undecoded_jobs.insert(get_job_id());
+    directory.programs.load_program(context, &mut content, &job);
     directory.jobs.insert(get_job_id(), job);
-    directory.open_jobs.insert(get_job_id());
+    directory.index_open_job(&get_job_id());
     Resources {
         directory,
         content,
@@ -148,12 +148,13 @@ pub(crate) fn install_report_program(directory: &mut Directory) {
     let program = Arc::new(Program::Report(ReportParameters::new(16, 2)));
     let decoded = (program.clone(), Arc::new(move || program.clone()) as _);
     let jobs = vec![(get_job_id(), directory.jobs[&get_job_id()].digest)];
-    directory.install_program(DecodedProgram(jobs, Ok(decoded)), usize::MAX);
+    ProgramLoader::new(directory).install_program(DecodedProgram(jobs, Ok(decoded)), usize::MAX);
 }
 
 pub(crate) fn reject_program(directory: &mut Directory) {
     let jobs = vec![(get_job_id(), directory.jobs[&get_job_id()].digest)];
-    directory.install_program(DecodedProgram(jobs, Err("invalid".to_owned())), usize::MAX);
+    ProgramLoader::new(directory)
+        .install_program(DecodedProgram(jobs, Err("invalid".to_owned())), usize::MAX);
 }
 
 /// Replaces the registers by those of a synced party that has these `decisions`.

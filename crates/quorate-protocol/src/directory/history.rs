@@ -10,7 +10,6 @@ use quorate_api::plan::Closing;
 use quorate_types::ids::{BankId, BankSet};
 use quorate_types::time::Timestamp;
 
-use super::amendments::SkippedQueue;
 use super::archive::PlanSummary;
 
 /// The outcomes of the retained jobs of one series. Cancelled jobs do not count, and a cancelled series has
@@ -58,8 +57,6 @@ pub(crate) struct History {
     /// The ended jobs that are not archived, with the earliest time at which they can be.
     candidate_times: BTreeMap<JobId, Timestamp>,
     candidates: BTreeSet<(Timestamp, JobId)>,
-    /// The skipped occurrences that are not in `jobs` yet.
-    pub(super) skipped_queue: SkippedQueue,
 }
 
 fn get_series(id: &JobId) -> Option<JobId> {

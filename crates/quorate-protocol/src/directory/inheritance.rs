@@ -150,7 +150,7 @@ impl Directory {
     pub(crate) fn list_incomplete_runs(&mut self) -> Vec<JobId> {
         let mut ids = Vec::from_iter(self.iter_unopened_jobs().cloned());
         ids.retain(|id| self.has_ended_slots(id) != Some(true));
-        ids.extend(self.open_jobs.iter().cloned());
+        ids.extend(self.open_jobs.iter_jobs().cloned());
         ids.retain(|id| {
             let closing = (self.registers).get_decision(&id.to_register_key(JobRegister::Closing));
             closing

@@ -5,9 +5,8 @@
 use std::collections::BTreeSet;
 
 use bytes::Bytes;
-use quorate_agreement::register::{RegisterIndex, RegisterKey, UsableEpochs};
+use quorate_agreement::register::{RegisterKey, UsableEpochs};
 use quorate_api::plan::Closing;
-use quorate_math::PrssKeys;
 use quorate_types::ids::encode_value;
 use quorate_types::time::Timestamp;
 
@@ -54,76 +53,72 @@ pub(super) fn replace_key_epoch(
     })
 }
 
-impl Directory {
-    /// Supports retiring the epochs that were superseded before `cutoff`, unless an open job is prepared with one.
-    pub(super) fn retire_key_epochs(&mut self, context: &mut Context, cutoff: Timestamp) {
-        let Some(first_epoch) = self.keys.find_latest_epoch_before(cutoff) else {
-            return;
-        };
-        let claims = self.iter_open_jobs().filter_map(|(_, job)| job.get_claim());
-        let earlier_epochs = (claims.map(|claim| claim.get_key_epoch()))
-            .filter(|&epoch| epoch < first_epoch)
-            .collect();
-        self.registers.support_retirement(
-            context,
-            &UsableEpochs {
-                first_epoch,
-                earlier_epochs,
-            },
-        );
-    }
+/// Supports retiring the epochs that were superseded before `cutoff`, unless an open job is prepared with one.
+pub(super) fn retire_key_epochs(
+    context: &mut Context,
+    directory: &mut Directory,
+    cutoff: Timestamp,
+) {
+    let Some(first_epoch) = directory.keys.find_latest_epoch_before(cutoff) else {
+        return;
+    };
+    let claims = directory
+        .iter_open_jobs()
+        .filter_map(|(_, job)| job.get_claim());
+    let earlier_epochs = (claims.map(|claim| claim.get_key_epoch()))
+        .filter(|&epoch| epoch < first_epoch)
+        .collect();
+    directory.registers.support_retirement(
+        context,
+        &UsableEpochs {
+            first_epoch,
+            earlier_epochs,
+        },
+    );
+}
 
-    /// Supports deleting the retired epochs that this party knows no use of.
-    pub(super) fn delete_unused_key_epochs(&mut self, context: &mut Context) {
-        let epochs = (self.find_unused_key_epochs().into_iter())
-            .map(|epoch| (epoch, encode_group(epoch).into()));
-        self.registers.support_epoch_deletions(context, epochs);
-    }
+/// Supports deleting the retired epochs that this party knows no use of.
+pub(super) fn delete_unused_key_epochs(context: &mut Context, directory: &mut Directory) {
+    let mut epochs = BTreeSet::from_iter(directory.keys.iter_epochs());
+    epochs.retain(|&epoch| {
+        !directory
+            .registers
+            .get_usable_epochs()
+            .contains_epoch(epoch)
+    });
+    let epochs = (select_unused_key_epochs(directory, epochs).into_iter())
+        .map(|epoch| (epoch, encode_group(epoch).into()));
+    directory.registers.support_epoch_deletions(context, epochs);
+}
 
-    fn find_unused_key_epochs(&self) -> BTreeSet<u64> {
-        let mut epochs = BTreeSet::from_iter(self.keys.iter_epochs());
-        epochs.retain(|&epoch| !self.registers.get_usable_epochs().contains_epoch(epoch));
-        self.select_unused_key_epochs(epochs)
+/// Returns those of `epochs` that no job and no unsettled result of this party may need.
+pub(crate) fn select_unused_key_epochs(
+    directory: &Directory,
+    mut epochs: BTreeSet<u64>,
+) -> BTreeSet<u64> {
+    let registers = &directory.registers;
+    for epoch in directory.archive.iter_key_epochs() {
+        epochs.remove(&epoch);
     }
-
-    /// Yields each key epoch that is not deleted, with the decision of its register.
-    pub(crate) fn iter_key_decisions(&self) -> impl Iterator<Item = (u64, &Bytes)> {
-        self.keys.iter_epochs().filter_map(|epoch| {
-            let key = RegisterKey::new(&encode_group(epoch), RegisterIndex::FIRST);
-            Some((epoch, self.registers.get_decision(&key)?))
-        })
-    }
-
-    /// Returns this party's keys in the decision `value` of `epoch`, which may be deleted.
-    pub(crate) fn open_keys(&self, epoch: u64, value: &[u8]) -> Option<PrssKeys> {
-        self.keys.open_keys(epoch, value)
-    }
-
-    /// Returns those of `epochs` that no job and no unsettled result of this party may need.
-    pub(crate) fn select_unused_key_epochs(&self, mut epochs: BTreeSet<u64>) -> BTreeSet<u64> {
-        let registers = &self.registers;
-        for epoch in self.archive.iter_key_epochs() {
+    // The registers are read directly, because a closing can arrive before its job's definition.
+    let mut decisions = registers.iter_decisions(GROUP_PREFIX);
+    while !epochs.is_empty()
+        && let Some((key, value)) = decisions.next()
+    {
+        if let Some(epoch) =
+            decode_closing(key, value).and_then(|(closing, _)| closing.get_key_epoch())
+        {
             epochs.remove(&epoch);
         }
-        // The registers are read directly, because a closing can arrive before its job's definition.
-        let mut decisions = registers.iter_decisions(GROUP_PREFIX);
-        while !epochs.is_empty()
-            && let Some((key, value)) = decisions.next()
-        {
-            if let Some(epoch) =
-                decode_closing(key, value).and_then(|(closing, _)| closing.get_key_epoch())
-            {
-                epochs.remove(&epoch);
-            }
-        }
-        // An archive entry that is not indexed, and an undecided closing, may name any epoch.
-        if !epochs.is_empty()
-            && (registers.iter_voted_keys().any(is_closing_register) || !self.is_archive_indexed())
-        {
-            epochs.clear();
-        }
-        epochs
     }
+    // An archive entry that is not indexed, and an undecided closing, may name any epoch.
+    if !epochs.is_empty()
+        && (registers.iter_voted_keys().any(is_closing_register)
+            || directory.archive.has_unknown_entry)
+    {
+        epochs.clear();
+    }
+    epochs
 }
 
 #[cfg(test)]

@@ -72,7 +72,7 @@ impl KeyEpochs {
         self.setup.is_none() || !matches!(self.find_keys(registers, epoch), Ok(None))
     }
 
-    pub(super) fn open_keys(&self, epoch: u64, value: &[u8]) -> Option<PrssKeys> {
+    pub(crate) fn open_keys(&self, epoch: u64, value: &[u8]) -> Option<PrssKeys> {
         self.setup.as_ref()?.open_keys(epoch, value).ok()
     }
 
@@ -155,6 +155,17 @@ impl KeyEpochs {
 
     pub(super) fn iter_epochs(&self) -> impl Iterator<Item = u64> {
         self.installed_at.keys().copied()
+    }
+
+    /// Yields each epoch that is not deleted, with the decision of its register.
+    pub(crate) fn iter_decisions<'a>(
+        &self,
+        registers: &'a Registers,
+    ) -> impl Iterator<Item = (u64, &'a Bytes)> {
+        self.iter_epochs().filter_map(|epoch| {
+            let key = RegisterKey::new(&encode_group(epoch), RegisterIndex::FIRST);
+            Some((epoch, registers.get_decision(&key)?))
+        })
     }
 
     /// Returns the latest of the epochs that were installed before `cutoff`.

@@ -9,7 +9,6 @@ use quorate_api::job_id::JobId;
 use quorate_api::plan::{BundleId, JobFailure, Plan, SlotValue};
 use quorate_api::request::AmendmentProposal;
 use quorate_api::specification::{JobInstance, Origin, get_table_id};
-use quorate_component::action::CLIENT_PRIORITY;
 use quorate_engine::decided_plan::Certainty;
 use quorate_transfer::content::Content;
 use quorate_types::ids::{BankId, encode_value};
@@ -87,6 +86,12 @@ impl Directory {
         content: &mut Content,
         id: &JobId,
     ) -> bool {
+        let is_decided = self.take_steps(context, content, id);
+        self.index_open_job(id);
+        is_decided
+    }
+
+    fn take_steps(&mut self, context: &mut Context, content: &mut Content, id: &JobId) -> bool {
         self.update_unopened_job(id);
         let is_archived = self.archive.contains_job(id);
         if is_archived && !self.jobs.contains_key(&id.with_report(None)) {
@@ -131,7 +136,6 @@ impl Directory {
                 job.keep_planned_inputs(context, content, is_signed);
                 job.keep_record(context, content);
             }
-            self.open_jobs.remove(id);
         } else {
             self.propose_ends(context, content, id);
             self.review_values(context, &id.to_group());
@@ -161,14 +165,14 @@ impl Directory {
             } else if id.get_report().is_none() {
                 self.needs.release_uploads(context, content, &id);
             }
-            self.history.skipped_queue.remove_job(&job);
+            self.skipped_queue.remove_job(&job);
             let opens_again =
                 job.is_amendable && !is_archived && self.check_not_deleted(&id).is_ok();
             self.needs.remove_job(context, content, job, opens_again);
         }
         self.loads.remove_job(&id);
-        self.open_jobs.remove(&id);
-        self.undecoded_jobs.remove(&id);
+        self.open_jobs.remove_job(&id);
+        self.programs.remove_job(&id);
         self.list_changes.remove_job(&id);
         self.changed_jobs.extend(id.get_successor());
         self.changed_jobs.insert(id);
@@ -253,13 +257,9 @@ impl Directory {
             self.history.insert_job(id, job.instance.get_opening_time());
         }
         job.keep_definition(context.now, content);
-        let missing_program = job
-            .get_program()
-            .is_none()
-            .then(|| job.get_program_blob().digest);
-        self.history.skipped_queue.add_job(&job);
+        self.skipped_queue.add_job(&job);
         self.jobs.insert(id.clone(), job);
-        self.open_jobs.insert(id.clone());
+        self.index_open_job(id);
         self.unopened_jobs.remove(id);
         let group = id.to_group();
         let decisions = (self.registers.iter_group(&group))
@@ -280,10 +280,8 @@ impl Directory {
             }
         }
         self.needs.release_superseded_job(context, content, id);
-        if let Some(program) = missing_program {
-            self.undecoded_jobs.insert(id.clone());
-            self.programs.add_job(program, id.clone());
-            content.load_blob(context, program, CLIENT_PRIORITY);
+        if self.jobs[id].get_program().is_none() {
+            self.programs.load_program(context, content, &self.jobs[id]);
         }
     }
 
@@ -523,7 +521,9 @@ mod tests {
         let decision = directory.jobs[&id].get_plan().unwrap().decision.unwrap();
         assert_eq!(decision.get_digest(), probable.digest);
         assert_eq!(directory.check_invariants(), Ok(()));
-        directory.open_jobs.insert(id);
+        directory
+            .open_jobs
+            .update_job(&id, &directory.jobs[&id], false);
         assert!(directory.check_invariants().is_err());
     }
 

@@ -5,17 +5,15 @@
 
 mod amendments;
 mod announcements;
-mod approved_recipients;
 mod archive;
 mod archiver;
 mod archiving;
-mod claimed_slots;
+mod carried_inputs;
 mod claimed_values;
 mod closing;
 mod closing_window;
+mod deadlines;
 mod end_times;
-mod expiry;
-mod failure_times;
 #[cfg(test)]
 pub(crate) mod fixture;
 mod history;
@@ -28,11 +26,12 @@ mod keys;
 mod late_inputs;
 mod lifecycle;
 mod list_changes;
+mod local_end_times;
 mod log_position;
 mod members;
 mod needed_inputs;
 mod needs;
-mod newest_inputs;
+mod open_jobs;
 mod programs;
 mod queries;
 mod removal_rules;
@@ -40,22 +39,21 @@ mod retention;
 mod retention_period;
 mod revised_outcomes;
 mod roster_changes;
+mod saved_policies;
 mod slots;
 #[cfg(test)]
 pub(crate) mod tests;
+mod timers;
 mod unknown_needs;
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use quorate_agreement::register::{RegisterEvent, Registers};
 use quorate_api::plan::{BundleId, Closing};
-use quorate_circuit::Program;
 use quorate_engine::decided_plan::Certainty;
-use quorate_engine::lazy_program::LazyProgram;
-use quorate_engine::preparation::{BundleScheme, PreparedProgram};
+use quorate_engine::preparation::BundleScheme;
 use quorate_transfer::content::Content;
 use quorate_types::ids::{BankId, Digest, MemberId, PartyId, PlanDigest};
 use quorate_types::roster::LiveRoster;
@@ -63,17 +61,18 @@ use quorate_types::time::Timestamp;
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::amendments::Cancellation;
-use self::amendments::ChainEnds;
+use self::amendments::{ChainEnds, SkippedQueue};
 pub use self::announcements::Announcement;
 pub(crate) use self::announcements::{Announcements, MAX_ANNOUNCED_ITEM_COUNT};
 pub(crate) use self::archive::ArchiveEntry;
 use self::archive::{Archive, ArchiveLoads, PlanSummary};
 pub(crate) use self::archiver::Archiver;
+pub(crate) use self::carried_inputs::CarriedInputs;
 pub(crate) use self::claimed_values::{needs_directory_witnesses, select_directory_requirement};
 use self::closing_window::ClosingWindow;
+use self::deadlines::PassedDeadlines;
 use self::end_times::EndTimeProposals;
-use self::expiry::Expiry;
-use self::failure_times::{FAILURE_PREFIX, LocalEndTimes, SUCCESS_PREFIX};
+pub(crate) use self::end_times::EndTimes;
 use self::history::History;
 pub use self::history::SeriesOutcomes;
 pub(crate) use self::inheritance::{
@@ -84,19 +83,22 @@ pub use self::input_refusals::InputRefusal;
 pub(crate) use self::job::Job;
 use self::job_id::GROUP_PREFIX;
 pub(crate) use self::job_id::{FIRST_ENGINE_INDEX, JobId, JobRegister, JobRegisters};
+pub(crate) use self::key_retirement::select_unused_key_epochs;
 pub(crate) use self::keys::KeyEpochs;
 use self::list_changes::ListChanges;
 pub(crate) use self::list_changes::{ComparedLists, InputMaps};
+use self::local_end_times::LocalEndTimes;
 use self::log_position::LogPosition;
 use self::members::is_roster_key;
 pub(crate) use self::members::{Members, PartyPrepared, verify_late_approval};
 pub(crate) use self::needed_inputs::NeededInput;
 use self::needs::OccurrenceNeeds;
-pub(crate) use self::programs::{DecodedProgram, InputLayouts};
-use self::programs::{ProgramLoads, ProgramNeed, SharedPrograms};
+use self::open_jobs::OpenJobs;
+pub(crate) use self::programs::{DecodedProgram, InputLayouts, ProgramLoader, Programs};
 pub(crate) use self::removal_rules::REMOVAL_RULES;
 pub(crate) use self::retention::Retention;
 pub(crate) use self::retention_period::{RetentionPeriod, RetentionSetting};
+pub(crate) use self::saved_policies::SavedPolicies;
 pub(crate) use self::unknown_needs::Knowledge;
 use crate::context::Context;
 use crate::key_setup;
@@ -164,24 +166,19 @@ pub(crate) struct Directory {
     archive: Archive,
     loads: ArchiveLoads,
     history: History,
-    failure_times: LocalEndTimes,
-    success_times: LocalEndTimes,
+    skipped_queue: SkippedQueue,
+    local_end_times: LocalEndTimes,
     end_time_proposals: EndTimeProposals,
-    /// The jobs without a decided plan.
-    open_jobs: BTreeSet<JobId>,
+    open_jobs: OpenJobs,
     /// The jobs that are not in `jobs`, although they have a decided input or a decision to run.
     unopened_jobs: BTreeSet<JobId>,
-    /// The jobs whose programs have never been decoded.
-    undecoded_jobs: BTreeSet<JobId>,
     /// The jobs whose state or requests must be evaluated before the current event ends.
     changed_jobs: BTreeSet<JobId>,
     /// The slots of which the same holds. Their evaluation does not depend on the number of banks.
     changed_slots: BTreeSet<(JobId, BankId)>,
-    expiry: Expiry,
+    deadlines: PassedDeadlines,
     closing_window: ClosingWindow,
-    programs: ProgramLoads,
-    shared_programs: SharedPrograms,
-    bundles: &'static dyn BundleScheme,
+    programs: Programs,
     compiler_version: u32,
     list_changes: ListChanges,
     needs: OccurrenceNeeds,
@@ -212,20 +209,18 @@ impl Directory {
         Self {
             changed_jobs: groups.into_iter().filter_map(JobId::from_group).collect(),
             changed_slots: BTreeSet::new(),
-            expiry: Expiry::default(),
+            deadlines: PassedDeadlines::default(),
             closing_window: ClosingWindow::default(),
             jobs: BTreeMap::new(),
             archive: Archive::default(),
             loads: ArchiveLoads::default(),
             history: History::default(),
-            failure_times: LocalEndTimes::new(&Default::default(), FAILURE_PREFIX),
-            success_times: LocalEndTimes::new(&Default::default(), SUCCESS_PREFIX),
+            skipped_queue: SkippedQueue::default(),
+            local_end_times: LocalEndTimes::default(),
             end_time_proposals: EndTimeProposals::default(),
-            open_jobs: BTreeSet::new(),
+            open_jobs: OpenJobs::default(),
             unopened_jobs: BTreeSet::new(),
-            undecoded_jobs: BTreeSet::new(),
-            programs: ProgramLoads::default(),
-            shared_programs: SharedPrograms::default(),
+            programs: Programs::new(members.get_roster().clone(), bundles, compiler_version),
             list_changes: ListChanges::default(),
             needs: OccurrenceNeeds::default(),
             position: LogPosition::default(),
@@ -236,7 +231,6 @@ impl Directory {
             members,
             registers,
             keys,
-            bundles,
             compiler_version,
         }
     }
@@ -248,28 +242,6 @@ impl Directory {
 
     pub(crate) fn handle_key_message(&mut self, peer: PartyId, message: key_setup::Message) {
         self.keys.handle_message(peer, message);
-    }
-
-    /// Handles key rotation, deadlines and refused proposals.
-    pub(crate) fn handle_tick(&mut self, context: &mut Context) {
-        if self.registers.is_synced() {
-            self.keys.handle_tick(context);
-            self.members.handle_tick(&mut self.registers);
-        }
-        let now = context.get_confirmed_time();
-        let open_jobs = self.open_jobs.iter().map(|id| (id, &self.jobs[id]));
-        self.chain_ends
-            .propose_due_ends(now, &mut self.registers, open_jobs);
-        // An occurrence can be cancelled while its chain is open, and that job needs its definition.
-        let is_cancelled_early =
-            |(id, job): &(&JobId, &Job)| job.is_amendable && self.is_cancelled(id);
-        let cancelled_jobs = self.iter_open_jobs().filter(is_cancelled_early);
-        for id in Vec::from_iter(cancelled_jobs.map(|(id, _)| id.clone())) {
-            self.request_final_definition(&id);
-        }
-        self.announce_passed_deadline(context);
-        self.mark_late_jobs(context);
-        self.admit_closing_jobs();
     }
 
     pub(crate) fn handle_blob(
@@ -286,125 +258,15 @@ impl Directory {
             return content.load_blob(context, digest, quorate_component::action::CLIENT_PRIORITY);
         }
 
-        (self.programs).decode_programs(
-            context,
-            self.roster.get_snapshot(),
-            &self.jobs,
-            digest,
-            data,
-        );
+        (self.programs).decode_programs(context, &self.jobs, digest, data);
         self.list_changes
             .handle_blob(context, content, digest, data);
         self.open_archived_job(context, content, (digest, data));
     }
 
-    /// Passes a program to its jobs. Those that do not need it yet keep it within a part of `budget_bytes`.
-    pub(crate) fn install_program(
-        &mut self,
-        DecodedProgram(ids, program): DecodedProgram,
-        budget_bytes: usize,
-    ) {
-        let mut prepared_program = None;
-        let layouts = (program.as_ref().ok())
-            .map(|(program, _)| Arc::new(InputLayouts::from_program(program, &self.roster)));
-        for (id, digest) in ids {
-            let Some(job) = self.jobs.get_mut(&id).filter(|job| job.digest == digest) else {
-                continue;
-            };
-            job.input_layouts.clone_from(&layouts);
-            if program.is_ok() {
-                self.undecoded_jobs.remove(&id);
-            }
-            let need = job.get_program_need(&self.roster);
-            let demand = (&*job, need);
-            let admit_program =
-                |program| (self.shared_programs).admit_program(demand, program, budget_bytes);
-            match program.as_ref().map(admit_program) {
-                Ok(Some(program)) => {
-                    let prepared = prepared_program.get_or_insert_with(|| {
-                        PreparedProgram::new(
-                            &program,
-                            self.roster.get_parameters(),
-                            self.bundles,
-                            self.compiler_version,
-                        )
-                    });
-                    job.set_program(program, prepared.clone())
-                }
-                Ok(None) => job.defer_program(need),
-                Err(cause) => job.reject_program(cause.clone()),
-            }
-            self.changed_jobs.insert(id);
-        }
-    }
-
     /// Returns the version that all labels and claims of this party cover.
     pub(crate) fn get_compiler_version(&self) -> u32 {
         self.compiler_version
-    }
-
-    /// Returns what the dealers prepare for `program`.
-    pub(crate) fn build_prepared_program(&self, program: &Arc<Program>) -> Option<PreparedProgram> {
-        PreparedProgram::new(
-            program,
-            self.roster.get_parameters(),
-            self.bundles,
-            self.compiler_version,
-        )
-    }
-
-    /// Decodes the program of the job `id` again, if it was dropped and is now needed.
-    pub(crate) fn load_needed_program(
-        &mut self,
-        context: &mut Context,
-        content: &mut Content,
-        id: &JobId,
-    ) {
-        if let Some(job) = self.jobs.get_mut(id)
-            && job.poll_program_load(&self.roster)
-        {
-            let digest = job.get_program_blob().digest;
-            self.programs.add_job(digest, id.clone());
-            content.load_blob(context, digest, quorate_component::action::CLIENT_PRIORITY);
-        }
-    }
-
-    /// Returns `program`, which is that of `job`, in a form that does not keep a large one decoded.
-    pub(crate) fn borrow_program(&self, job: &Job, program: Arc<Program>) -> LazyProgram {
-        let Some(decoder) = self.shared_programs.find_decoder(job) else {
-            return program.into();
-        };
-        let program = Arc::downgrade(&program);
-        LazyProgram::from_decoder(Arc::new(move || {
-            program.upgrade().unwrap_or_else(&*decoder)
-        }))
-    }
-
-    /// Returns whether ended jobs have to drop their decoded programs.
-    pub(crate) fn check_program_excess(&mut self, budget_bytes: usize) -> bool {
-        self.shared_programs.check_excess(budget_bytes)
-    }
-
-    /// Drops the decoded program of the ended job `id`, if it is large. Returns its replacement.
-    pub(crate) fn drop_program(&mut self, id: &JobId) -> Option<LazyProgram> {
-        let job = (self.jobs.get_mut(id)).filter(|job| job.has_ended())?;
-        job.get_program()
-            .filter(|_| job.get_report_set().is_none())?;
-        let decoder = self.shared_programs.find_decoder(job)?;
-        job.defer_program(ProgramNeed::Plan);
-        Some(LazyProgram::from_decoder(decoder))
-    }
-
-    /// Decodes the dropped program of the ended job `id` again, for the preparation of another run.
-    pub(crate) fn restore_program(&mut self, id: &JobId) {
-        if self.jobs.get_mut(id).is_some_and(Job::restore_program) {
-            self.changed_jobs.insert(id.clone());
-        }
-    }
-
-    /// Returns the estimated memory of all decoded programs.
-    pub(crate) fn get_program_bytes(&self) -> usize {
-        self.shared_programs.get_size_bytes()
     }
 
     pub(crate) fn record_outcome(
@@ -418,10 +280,9 @@ impl Directory {
         };
         job.record_outcome(now, failure);
         if job.has_ended() && !self.archive.contains_job(id) {
-            match (job.get_failure(), id.get_report()) {
-                (Some(_), _) => self.failure_times.add_job(id.clone(), now),
-                (None, None) => self.success_times.add_job(id.clone(), now),
-                (None, Some(_)) => {}
+            let has_failed = job.get_failure().is_some();
+            if has_failed || id.get_report().is_none() {
+                self.local_end_times.add_job(id.clone(), has_failed, now);
             }
         }
         let Some(plan) = job.get_plan().filter(|_| id.get_report().is_none()) else {
@@ -492,8 +353,7 @@ impl Directory {
         context: &mut Context,
         content: &mut Content,
     ) -> Option<Command> {
-        self.failure_times.store_times(context);
-        self.success_times.store_times(context);
+        self.local_end_times.store_times(context);
         if let Some(id) = self.superseded_jobs.pop_first() {
             return Some(Command::RemoveJobs(self.list_dependent_jobs(id)));
         }
@@ -549,8 +409,7 @@ impl Directory {
                     self.keys.handle_deletion(&group);
                     if let Some(id) = JobId::from_group(&group) {
                         self.needs.release_uploads(context, content, &id);
-                        self.failure_times.remove_job(context, &id);
-                        self.success_times.remove_job(context, &id);
+                        self.local_end_times.remove_job(context, &id);
                         let Some(plans) = self.remove_archived_job(context, content, &id) else {
                             return Some(Command::RemoveJobs(self.list_dependent_jobs(id)));
                         };
@@ -572,10 +431,14 @@ impl Directory {
     /// Returns the first violated invariant. The time is linear in the number of jobs.
     pub(crate) fn check_invariants(&self) -> Result<(), String> {
         let open_jobs = self.jobs.iter().filter(|(_, job)| job.get_plan().is_none());
-        if !open_jobs.map(|(id, _)| id).eq(&self.open_jobs) {
+        if !open_jobs.map(|(id, _)| id).eq(self.open_jobs.iter_jobs()) {
             return Err("open_jobs differs from the jobs without a decided plan".to_owned());
         }
         for (id, job) in &self.jobs {
+            let is_cancelled = self.is_cancelled_early(id, job);
+            if job.get_plan().is_none() && !self.open_jobs.is_up_to_date(id, job, is_cancelled) {
+                return Err(format!("open_jobs has outdated keys of job {id}"));
+            }
             let closing = job.get_decided_closing();
             let is_consistent = match job.get_plan() {
                 Some(plan) => plan.decision.is_some() && closing == Some(plan.value.closing),

@@ -11,7 +11,7 @@ use quorate_types::roster::Roster;
 use quorate_types::time::Timestamp;
 
 use super::members::read_approvals;
-use super::{Directory, Job, JobId};
+use super::{CarriedInputs, Directory, Job, JobId};
 
 /// The most urgent use of one input.
 #[derive(Clone, Copy)]
@@ -131,7 +131,7 @@ impl Directory {
         if is_run && !job.has_ended() && self.find_inherited_plan(job).is_none() {
             return Some(Urgency::Needed(plan.get_due_time(&self.roster).0));
         }
-        if self.is_carry_source(id) {
+        if CarriedInputs::new(self).is_carry_source(id) {
             let reader = id.get_successor().and_then(|id| self.jobs.get(&id));
             return Some(Urgency::Ahead(
                 reader.unwrap_or(job).instance.get_deadline().0,

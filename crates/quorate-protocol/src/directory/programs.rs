@@ -11,10 +11,12 @@ use quorate_circuit::report::HolderRule;
 use quorate_circuit::{InputPart, Program};
 use quorate_component::action::CLIENT_PRIORITY;
 use quorate_engine::job_order::compute_size_delay;
-use quorate_engine::lazy_program::ProgramDecoder;
+use quorate_engine::lazy_program::{LazyProgram, ProgramDecoder};
+use quorate_engine::preparation::{BundleScheme, PreparedProgram};
 use quorate_math::RangeClaim;
+use quorate_transfer::content::Content;
 use quorate_types::ids::{Digest, JobDigest};
-use quorate_types::roster::Roster;
+use quorate_types::roster::{LiveRoster, Roster};
 
 use super::{Directory, Job};
 use crate::context::Context;
@@ -41,7 +43,7 @@ pub struct DecodedProgram(
 pub(super) enum ProgramNeed {
     None,
     /// The job has an input, and so will probably run. The program lets it work ahead. A due job
-    /// has this need until [`Directory::admit_due_programs`] selects it.
+    /// has this need until [`ProgramLoader::admit_due_programs`] selects it.
     Input,
     /// The job has a plan that can run, and is among the first in the job order.
     Plan,
@@ -78,30 +80,65 @@ impl InputLayouts {
     }
 }
 
-/// The jobs that wait for each program blob.
-#[derive(Default)]
-pub(super) struct ProgramLoads(BTreeMap<Digest, Vec<JobId>>);
+/// The programs of the jobs in memory.
+pub(crate) struct Programs {
+    roster: LiveRoster,
+    bundles: &'static dyn BundleScheme,
+    compiler_version: u32,
+    /// The jobs that wait for each program blob.
+    loads: BTreeMap<Digest, Vec<JobId>>,
+    /// The jobs whose programs have never been decoded.
+    undecoded_jobs: BTreeSet<JobId>,
+    /// The programs that jobs or the engine hold, by [`compute_program_key`].
+    shared_programs: BTreeMap<Digest, SharedProgram>,
+}
 
-impl ProgramLoads {
-    pub(crate) fn add_job(&mut self, program: Digest, id: JobId) {
-        self.0.entry(program).or_default().push(id);
+impl Programs {
+    pub(super) fn new(
+        roster: LiveRoster,
+        bundles: &'static dyn BundleScheme,
+        compiler_version: u32,
+    ) -> Self {
+        Self {
+            roster,
+            bundles,
+            compiler_version,
+            loads: BTreeMap::new(),
+            undecoded_jobs: BTreeSet::new(),
+            shared_programs: BTreeMap::new(),
+        }
+    }
+
+    /// Starts to read and decode the program of `job`.
+    pub(super) fn load_program(&mut self, context: &mut Context, content: &mut Content, job: &Job) {
+        let digest = job.get_program_blob().digest;
+        (self.undecoded_jobs).extend(job.input_layouts.is_none().then(|| job.get_id()));
+        self.loads.entry(digest).or_default().push(job.get_id());
+        content.load_blob(context, digest, CLIENT_PRIORITY);
+    }
+
+    pub(super) fn remove_job(&mut self, id: &JobId) {
+        self.undecoded_jobs.remove(id);
+    }
+
+    pub(super) fn iter_undecoded_jobs(&self) -> impl Iterator<Item = &JobId> {
+        self.undecoded_jobs.iter()
     }
 
     pub(crate) fn is_awaited(&self, program: Digest) -> bool {
-        self.0.contains_key(&program)
+        self.loads.contains_key(&program)
     }
 
     /// Decodes a program once for all waiting jobs that validate it against the same fields.
     pub(crate) fn decode_programs(
         &mut self,
         context: &mut Context,
-        roster: &Arc<Roster>,
         jobs: &BTreeMap<JobId, Job>,
         digest: Digest,
         data: &Bytes,
     ) {
         let mut groups = BTreeMap::new();
-        for id in self.0.remove(&digest).unwrap_or_default() {
+        for id in self.loads.remove(&digest).unwrap_or_default() {
             // An amendment may have replaced the job.
             if let Some(job) = jobs
                 .get(&id)
@@ -119,8 +156,11 @@ impl ProgramLoads {
             }
         }
         for (specification, report, bank_count, ids) in groups.into_values() {
-            let (specification, roster, data) =
-                (specification.clone(), roster.clone(), data.clone());
+            let (specification, roster, data) = (
+                specification.clone(),
+                self.roster.get_snapshot().clone(),
+                data.clone(),
+            );
             context.outbox.spawn_task(CLIENT_PRIORITY, move || {
                 let decode = move || match &report {
                     Some(report) => specification.decode_report(&roster, bank_count, report, &data),
@@ -156,37 +196,68 @@ impl SharedProgram {
     }
 }
 
-/// The programs that jobs or the engine hold, by [`compute_program_key`].
-#[derive(Default)]
-pub(super) struct SharedPrograms(BTreeMap<Digest, SharedProgram>);
+impl Programs {
+    /// Returns what the dealers prepare for `program`.
+    pub(crate) fn build_prepared_program(&self, program: &Arc<Program>) -> Option<PreparedProgram> {
+        PreparedProgram::new(
+            program,
+            self.roster.get_parameters(),
+            self.bundles,
+            self.compiler_version,
+        )
+    }
 
-impl SharedPrograms {
-    pub(super) fn get_size_bytes(&self) -> usize {
-        self.0.values().map(SharedProgram::get_size_bytes).sum()
+    /// Returns `program`, which is that of `job`, in a form that does not keep a large one decoded.
+    pub(crate) fn borrow_program(&self, job: &Job, program: Arc<Program>) -> LazyProgram {
+        let Some(decoder) = self.find_decoder(job) else {
+            return program.into();
+        };
+        let program = Arc::downgrade(&program);
+        LazyProgram::from_decoder(Arc::new(move || {
+            program.upgrade().unwrap_or_else(&*decoder)
+        }))
+    }
+
+    /// Returns the memory of the decoded programs, without the small ones that are always kept.
+    pub(crate) fn get_budgeted_bytes(&self) -> usize {
+        (self.shared_programs.values())
+            .filter(|program| program.decoded.strong_count() > 0)
+            .map(|program| program.decoded_bytes)
+            .filter(|&size_bytes| size_bytes >= MIN_DEFERRED_BYTES)
+            .sum()
+    }
+
+    /// Returns the estimated memory of all decoded programs.
+    pub(crate) fn get_size_bytes(&self) -> usize {
+        self.shared_programs
+            .values()
+            .map(SharedProgram::get_size_bytes)
+            .sum()
     }
 
     /// Forgets the unused programs. Returns whether the others leave no room for those of ended jobs.
-    pub(super) fn check_excess(&mut self, budget_bytes: usize) -> bool {
-        self.0.retain(|_, program| program.get_size_bytes() > 0);
+    fn check_excess(&mut self, budget_bytes: usize) -> bool {
+        self.shared_programs
+            .retain(|_, program| program.get_size_bytes() > 0);
         self.get_size_bytes() > budget_bytes / BUDGET_DIVISOR
     }
 
     /// Returns the decoder of the program of `job`, unless that program is always kept.
-    pub(super) fn find_decoder(&self, job: &Job) -> Option<ProgramDecoder> {
-        let program = self.0.get(&compute_program_key(job))?;
+    fn find_decoder(&self, job: &Job) -> Option<ProgramDecoder> {
+        let program = self.shared_programs.get(&compute_program_key(job))?;
         (program.decoded_bytes >= MIN_DEFERRED_BYTES).then(|| program.decoder.clone())
     }
 
     /// Returns the copy of the decoded `program` that `job` keeps. Returns `None` if the program exceeds
     /// the part of `budget_bytes` that `need` allows.
-    pub(super) fn admit_program(
+    fn admit_program(
         &mut self,
         (job, need): (&Job, ProgramNeed),
         (program, decoder): &(Arc<Program>, ProgramDecoder),
         budget_bytes: usize,
     ) -> Option<Arc<Program>> {
         let key = compute_program_key(job);
-        let known = self.0.get(&key);
+        let known = self.shared_programs.get(&key);
         if let Some(known) = known.and_then(|known| known.decoded.upgrade()) {
             return Some(known);
         }
@@ -212,20 +283,97 @@ impl SharedPrograms {
                 decoder,
                 encoded_bytes,
             };
-            self.0.insert(key, shared);
+            self.shared_programs.insert(key, shared);
             program.clone()
         })
     }
 }
 
-impl Directory {
-    /// Returns the memory of the decoded programs, without the small ones that are always kept.
-    pub(crate) fn get_budgeted_program_bytes(&self) -> usize {
-        (self.shared_programs.0.values())
-            .filter(|program| program.decoded.strong_count() > 0)
-            .map(|program| program.decoded_bytes)
-            .filter(|&size_bytes| size_bytes >= MIN_DEFERRED_BYTES)
-            .sum()
+/// Gives the jobs their decoded programs, and takes them away.
+pub(crate) struct ProgramLoader<'a> {
+    programs: &'a mut Programs,
+    jobs: &'a mut BTreeMap<JobId, Job>,
+    changed_jobs: &'a mut BTreeSet<JobId>,
+}
+
+impl<'a> ProgramLoader<'a> {
+    pub(crate) fn new(directory: &'a mut Directory) -> Self {
+        Self {
+            programs: &mut directory.programs,
+            jobs: &mut directory.jobs,
+            changed_jobs: &mut directory.changed_jobs,
+        }
+    }
+
+    /// Passes a program to its jobs. Those that do not need it yet keep it within a part of `budget_bytes`.
+    pub(crate) fn install_program(
+        &mut self,
+        DecodedProgram(ids, program): DecodedProgram,
+        budget_bytes: usize,
+    ) {
+        let mut prepared_program = None;
+        let layouts = (program.as_ref().ok()).map(|(program, _)| {
+            Arc::new(InputLayouts::from_program(program, &self.programs.roster))
+        });
+        for (id, digest) in ids {
+            let Some(job) = self.jobs.get_mut(&id).filter(|job| job.digest == digest) else {
+                continue;
+            };
+            job.input_layouts.clone_from(&layouts);
+            if program.is_ok() {
+                self.programs.undecoded_jobs.remove(&id);
+            }
+            let need = job.get_program_need(&self.programs.roster);
+            let demand = (&*job, need);
+            let admit_program =
+                |program| self.programs.admit_program(demand, program, budget_bytes);
+            match program.as_ref().map(admit_program) {
+                Ok(Some(program)) => {
+                    let prepared = prepared_program
+                        .get_or_insert_with(|| self.programs.build_prepared_program(&program));
+                    job.set_program(program, prepared.clone())
+                }
+                Ok(None) => job.defer_program(need),
+                Err(cause) => job.reject_program(cause.clone()),
+            }
+            self.changed_jobs.insert(id);
+        }
+    }
+
+    /// Decodes the program of the job `id` again, if it was dropped and is now needed.
+    pub(crate) fn load_needed_program(
+        &mut self,
+        context: &mut Context,
+        content: &mut Content,
+        id: &JobId,
+    ) {
+        if let Some(job) = self.jobs.get_mut(id)
+            && job.poll_program_load(&self.programs.roster)
+        {
+            self.programs.load_program(context, content, job);
+        }
+    }
+
+    /// Drops the decoded program of the ended job `id`, if it is large. Returns its replacement.
+    pub(crate) fn drop_program(&mut self, id: &JobId) -> Option<LazyProgram> {
+        let job = (self.jobs.get_mut(id)).filter(|job| job.has_ended())?;
+        job.get_program()
+            .filter(|_| job.get_report_set().is_none())?;
+        let decoder = self.programs.find_decoder(job)?;
+        job.defer_program(ProgramNeed::Plan);
+        Some(LazyProgram::from_decoder(decoder))
+    }
+
+    /// Decodes the dropped program of the ended job `id` again, for the preparation of another run.
+    pub(crate) fn restore_program(&mut self, id: &JobId) {
+        if self.jobs.get_mut(id).is_some_and(Job::restore_program) {
+            self.changed_jobs.insert(id.clone());
+        }
+    }
+
+    /// Returns whether ended jobs have to drop their decoded programs.
+    pub(crate) fn check_program_excess(&mut self, budget_bytes: usize) -> bool {
+        self.programs.check_excess(budget_bytes)
     }
 
     /// Lets the first of the due jobs `ids` in the job order load their queued programs. The programs
@@ -234,8 +382,9 @@ impl Directory {
         let mut demands = Vec::from_iter(ids.iter().filter_map(|&id| {
             let job = (self.jobs.get(id)).filter(|job| job.get_report_set().is_none())?;
             let (plan, layouts) = (job.get_plan()?, job.input_layouts.as_ref()?);
-            let time =
-                plan.value.get_due_time(&self.roster) + job.get_rank_offset() + layouts.size_delay;
+            let time = plan.value.get_due_time(&self.programs.roster)
+                + job.get_rank_offset()
+                + layouts.size_delay;
             let size_bytes = estimate_decoded_bytes(job, layouts.plan_bytes);
             Some((time, job.digest, id, size_bytes))
         }));

@@ -8,19 +8,19 @@ use itertools::Itertools;
 use quorate_agreement::register::Registers;
 use quorate_api::job_filter::JobFilter;
 use quorate_api::job_id::JobId;
-use quorate_api::plan::{Closing, InputRecord, JobFailure, SlotValue};
+use quorate_api::plan::{Closing, JobFailure};
 use quorate_api::refusal::Refusal;
 use quorate_api::specification::{Definition, JobInstance};
 use quorate_engine::preparation::Claim;
 use quorate_math::PrssKeys;
-use quorate_types::ids::{BankId, Digest, PartySet};
+use quorate_types::ids::{Digest, PartySet};
 use quorate_types::roster::Roster;
 use quorate_types::signed::Signed;
 use quorate_types::time::Timestamp;
 
 use super::amendments::{AmendmentChain, MissedRange};
 use super::retention::Tombstone;
-use super::{Archive, Directory, Job, JobRegister, JobRegisters, KeyEpochs};
+use super::{Archive, Directory, Job, JobRegister, JobRegisters, KeyEpochs, Programs};
 use crate::context::Context;
 
 /// How much earlier than its timer tolerance an occurrence accepts inputs, for clock differences.
@@ -45,6 +45,10 @@ impl Directory {
 
     pub(crate) fn get_jobs(&self) -> &BTreeMap<JobId, Job> {
         &self.jobs
+    }
+
+    pub(crate) fn get_programs(&self) -> &Programs {
+        &self.programs
     }
 
     pub(crate) fn get_archive(&self) -> &Archive {
@@ -82,7 +86,7 @@ impl Directory {
 
     /// Returns the jobs without a decided plan.
     pub(crate) fn iter_open_jobs(&self) -> impl Iterator<Item = (&JobId, &Job)> + Clone {
-        self.open_jobs.iter().map(|id| (id, &self.jobs[id]))
+        self.open_jobs.iter_jobs().map(|id| (id, &self.jobs[id]))
     }
 
     pub(crate) fn is_synced(&self) -> bool {
@@ -244,105 +248,6 @@ impl Directory {
         }
     }
 
-    /// Returns the slot value of a `bank` that has no fresh input in `instance`: its last input that
-    /// no cancellation has discarded, carried or expired, or else absence. It is also absence if the last discarded
-    /// input has stricter terms. Returns `None` until that is decided.
-    pub(crate) fn find_carried_value(
-        &self,
-        instance: &JobInstance,
-        bank: usize,
-    ) -> Option<SlotValue> {
-        if let Some(restatement) = instance.get_specification().get_restatement() {
-            if restatement.bank.to_index() == bank
-                || self.check_not_deleted(&restatement.source).is_err()
-                || self.archive.contains_job(&restatement.source)
-            {
-                return Some(SlotValue::Closed);
-            }
-            let input = self
-                .jobs
-                .get(&restatement.source)?
-                .get_plan()?
-                .value
-                .inputs
-                .get(bank);
-            return Some(
-                input
-                    .cloned()
-                    .flatten()
-                    .map_or(SlotValue::Closed, SlotValue::Carried),
-            );
-        }
-        let id = instance.get_id();
-        let (mut current, mut is_plan_missing) = (id.clone(), false);
-        let mut last_discarded = None;
-        while let Some(predecessor) = self.find_preceding_job(&current) {
-            current = predecessor.get_id();
-            if predecessor.get_plan().is_none() && predecessor.missed_range.is_some() {
-                is_plan_missing = true;
-                continue;
-            }
-            let plan = &predecessor.get_plan()?.value;
-            if bank >= plan.inputs.len() || plan.excluded_banks.contains(BankId::from_index(bank)) {
-                return Some(SlotValue::Excluded);
-            }
-            let slot = predecessor.get_slots().get(bank)?;
-            let mut record = (plan.inputs.get(bank)?.as_ref()).or(slot.get_expired_record());
-            // Release 0.1.0 carried the inputs of cancelled occurrences. Once used, such an input stays.
-            let is_discarded = |record: &InputRecord| {
-                let closing = self.find_closing(&id.with_occurrence(record.occurrence));
-                record.missed_occurrence.is_none()
-                    && matches!(closing, Some(Closing::Cancelled { .. }))
-            };
-            if predecessor.is_cancelled() && record.is_none_or(is_discarded) {
-                last_discarded = last_discarded.or(record);
-                record = slot.find_replaced_late_record();
-                if record.is_none() {
-                    continue;
-                }
-            }
-            let record = record.filter(|record| {
-                last_discarded.is_none_or(|later| !self.has_stricter_terms(bank, later, record))
-            });
-            return Some(match record.cloned() {
-                Some(record) if instance.can_carry_from(record.get_source_occurrence()) => {
-                    let recipients = instance.get_specification().recipients.iter();
-                    let members = recipients.map(|entry| entry.member);
-                    SlotValue::Carried(self.add_approved_recipients(
-                        members,
-                        bank,
-                        record.into_carried(),
-                    ))
-                }
-                Some(record) if record.allows_higher_age(instance) => SlotValue::Expired(record),
-                _ => SlotValue::Closed,
-            });
-        }
-        // Other parties know the plan of a job whose source is gone, and a skipped one has yet to open.
-        let is_final = |source| !is_plan_missing && self.find_closing(&source).is_some();
-        (current.get_predecessor().is_none_or(is_final))
-            .then(|| self.find_initial_value(&id, bank))?
-    }
-
-    /// Returns whether an undecided job may still take carried inputs from the plan of `id`.
-    pub(super) fn is_carry_source(&self, id: &JobId) -> bool {
-        let mut restatements = (self.iter_open_jobs())
-            .filter_map(|(_, job)| job.instance.get_specification().get_restatement());
-        if restatements.any(|restatement| restatement.source == *id) {
-            return true;
-        }
-        for successor in std::iter::successors(id.get_successor(), JobId::get_successor) {
-            let Some(job) = self.jobs.get(&successor) else {
-                return self.find_closing(&successor).is_none();
-            };
-            match job.get_plan().map(|plan| plan.value.closing) {
-                Some(Closing::Cancelled { ends_series: false }) => {}
-                closing => return closing.is_none(),
-            }
-        }
-        false
-    }
-
     /// Yields the reports of the set `id`.
     pub(crate) fn iter_reports<'a>(
         &'a self,
@@ -466,6 +371,9 @@ mod tests {
         let mut job = Job::new(&directory.roster, skipped, 3);
         job.missed_range = Some(MissedRange::new(3, 3, 0));
         directory.jobs.insert(job.get_id(), job);
-        assert_eq!(directory.find_carried_value(&current, 0), None);
+        assert_eq!(
+            crate::directory::CarriedInputs::new(directory).find_carried_value(&current, 0),
+            None
+        );
     }
 }

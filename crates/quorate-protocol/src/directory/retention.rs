@@ -15,7 +15,8 @@ use quorate_types::time::Timestamp;
 use serde::{Deserialize, Serialize};
 
 use super::announcements::{MAX_ANNOUNCED_ITEM_COUNT, MAX_SCANNED_JOB_COUNT, SCAN_INTERVAL};
-use super::{Directory, Job, JobRegisters, Knowledge};
+use super::key_retirement::{delete_unused_key_epochs, retire_key_epochs};
+use super::{CarriedInputs, Directory, Job, JobRegisters, Knowledge};
 use crate::context::Context;
 
 /// How long a party must have been part of a quorum before it deletes anything, and how long a blob
@@ -83,8 +84,8 @@ impl Retention {
         directory: &mut Directory,
         cutoff: Timestamp,
     ) {
-        directory.retire_key_epochs(context, cutoff);
-        directory.delete_unused_key_epochs(context);
+        retire_key_epochs(context, directory, cutoff);
+        delete_unused_key_epochs(context, directory);
         let groups = (self.find_expired_jobs(context, directory).into_iter())
             .map(|(group, tombstone)| (group.into(), tombstone.into()));
         (directory.registers).support_group_removals(context, RemovalKind::Expiry, groups);
@@ -138,16 +139,15 @@ impl Retention {
             .wall_clock
             .offset
             .to_wall_time(cutoff.min(caught_up_at));
-        let deadlines = (directory.iter_open_jobs()).map(|(_, job)| job.instance.get_deadline());
+        let iter_deadlines = || directory.open_jobs.iter_deadlines().map(|(time, _)| time);
         // The pins of bundles are not durable: a blob from before the start may belong to any open job.
         if !std::mem::replace(&mut self.has_pinned_stored_blobs, true) {
-            content.pin_unreferenced(
-                deadlines
-                    .clone()
-                    .fold(context.get_wall_time(), Timestamp::max),
-            );
+            let last_deadline = iter_deadlines().next_back().unwrap_or_default();
+            content.pin_unreferenced(last_deadline.max(context.get_wall_time()));
         }
-        let horizon = deadlines.fold(cutoff, Timestamp::min);
+        let horizon = iter_deadlines()
+            .next()
+            .map_or(cutoff, |time| time.min(cutoff));
         let has_unknown_needs = !directory.knows_needs(content, Knowledge::Final);
         content.sweep_blobs(context, horizon, has_unknown_needs);
     }
@@ -196,7 +196,7 @@ impl Retention {
                 }
                 continue;
             }
-            if !directory.is_carry_source(id) {
+            if !CarriedInputs::new(directory).is_carry_source(id) {
                 deletions.push((id.to_group(), tombstone));
             }
         }

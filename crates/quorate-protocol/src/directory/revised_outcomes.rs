@@ -42,7 +42,7 @@ impl Directory {
             job.revoke_outcome();
             if has_ended {
                 self.history.remove_candidate(id);
-                self.failure_times.remove_job(context, id);
+                self.local_end_times.remove_times(context, id, true);
                 self.changed_jobs.insert(id.clone());
             }
         }

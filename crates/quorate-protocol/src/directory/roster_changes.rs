@@ -9,13 +9,12 @@ use std::collections::BTreeSet;
 use bytes::Bytes;
 use itertools::Itertools;
 use quorate_agreement::register::{RegisterKey, VersionedValues};
-use quorate_api::job_id::JobId;
-use quorate_api::plan::{Closing, SlotValue};
+use quorate_api::plan::Closing;
 use quorate_api::refusal::Refusal;
 use quorate_api::request::ResponseBody;
 use quorate_api::roster_change::RosterRequest;
 use quorate_api::specification::JobInstance;
-use quorate_types::ids::{BankId, MemberId, encode_value};
+use quorate_types::ids::{MemberId, encode_value};
 use quorate_types::roster::{LiveRoster, Roster};
 use quorate_types::time::Timestamp;
 
@@ -89,10 +88,12 @@ impl Directory {
     pub(super) fn advance_roster(&mut self) -> Option<BTreeSet<MemberId>> {
         let previous = self.roster.get_snapshot().clone();
         self.members.advance_chain(&mut self.registers).then(|| {
-            self.chain_ends.roster_version = self.roster.get_version();
+            self.chain_ends
+                .set_roster_version(self.roster.get_version());
             self.registers.handle_version_change();
             self.changed_jobs.append(&mut self.early_jobs);
-            self.changed_jobs.extend(self.open_jobs.iter().cloned());
+            self.changed_jobs
+                .extend(self.open_jobs.iter_jobs().cloned());
             (previous.iter_members())
                 .filter_map(|(id, member)| {
                     (self.roster.get_member(id) != Some(member)).then_some(id)
@@ -151,19 +152,5 @@ impl Directory {
         self.early_jobs
             .extend(roster.is_none().then(|| instance.get_id()));
         Some(roster?.get_bank_count())
-    }
-
-    /// Returns the slot value of a `bank` that has no input in any earlier occurrence of `id`.
-    pub(super) fn find_initial_value(&self, id: &JobId, bank: usize) -> Option<SlotValue> {
-        let member = self.roster.get_bank_member(BankId::from_index(bank))?;
-        let version = self.roster.get_joining_version(member)?;
-        Some(
-            match version == 0
-                || version <= self.get_definition(id)?.value.specification.roster_version
-            {
-                true => SlotValue::Closed,
-                false => SlotValue::Excluded,
-            },
-        )
     }
 }

@@ -15,6 +15,7 @@ use quorate_types::signed::{Signable, Signed};
 use quorate_types::time::Timestamp;
 use rand::SeedableRng;
 
+use super::CarriedInputs;
 use super::job_id::{JobRegister, JobRegisters};
 use super::retention::Tombstone;
 use super::*;
@@ -390,9 +391,12 @@ fn a_lagging_party_proposes_no_absence_behind_a_missed_occurrence_whose_source_i
         ..build_plan().job
     };
     // The slots of occurrence 2, which other parties know, may carry an input.
-    assert_eq!(directory.find_carried_value(&successor, 0), None);
+    assert_eq!(
+        CarriedInputs::new(directory).find_carried_value(&successor, 0),
+        None
+    );
     fixture::decide_plan(context, resources, closing);
-    let value = resources.directory.find_carried_value(&successor, 0);
+    let value = CarriedInputs::new(&resources.directory).find_carried_value(&successor, 0);
     assert_eq!(value, Some(SlotValue::Closed));
 }
 

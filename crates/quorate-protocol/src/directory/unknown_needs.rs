@@ -54,7 +54,8 @@ impl Directory {
 
     /// Yields the jobs whose programs may name tables. An archive entry names those of its job.
     fn iter_undecoded_jobs(&self) -> impl Iterator<Item = &Job> {
-        let unarchived = (self.undecoded_jobs.iter()).filter(|id| !self.archive.contains_job(id));
+        let unarchived =
+            (self.programs.iter_undecoded_jobs()).filter(|id| !self.archive.contains_job(id));
         (unarchived.map(|id| &self.jobs[id])).filter(|job| !job.is_program_known())
     }
 

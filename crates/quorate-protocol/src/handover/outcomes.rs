@@ -12,7 +12,9 @@ use quorate_types::ids::{PartyId, PlanDigest};
 use super::keys::propose_value;
 use super::message::{OldOutcome, Query};
 use super::predecessor::Predecessor;
-use crate::directory::{Directory, InheritedFailure, InheritedOutcome, JobRegister, JobRegisters};
+use crate::directory::{
+    Directory, EndTimes, InheritedFailure, InheritedOutcome, JobRegister, JobRegisters,
+};
 use crate::runs::Resources;
 
 /// The most jobs in one query.
@@ -43,7 +45,8 @@ pub(super) fn list_outcomes(
                 let failure = match resources.has_result(plan) {
                     true => None,
                     false
-                        if (directory.has_recorded_failure(&id) || set.get_failure().is_some())
+                        if (EndTimes::new(directory).has_local_failure(&id)
+                            || set.get_failure().is_some())
                             && resources.content.is_lost(set.get_program_blob().digest) =>
                     {
                         Some(JobFailure::Execution(UNKNOWN_CAUSE.to_owned()))

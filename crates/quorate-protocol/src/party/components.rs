@@ -28,8 +28,8 @@ use super::{InvariantViolation, PartyConfig};
 use crate::action::TaskOutput;
 use crate::context::Context;
 use crate::directory::{
-    Announcement, Archiver, Command, Directory, Job, KeyEpochs, Members, REMOVAL_RULES, Retention,
-    RetentionPeriod,
+    Announcement, Archiver, Command, Directory, Job, KeyEpochs, Members, ProgramLoader,
+    REMOVAL_RULES, Retention, RetentionPeriod,
 };
 use crate::handover::keys::{build_seal_rules, needs_witnesses, select_proof_requirement};
 use crate::handover::{HandoverSource, HandoverTarget};
@@ -388,9 +388,8 @@ impl Components {
             TaskOutput::Results(output) => resources.results.handle_computed(context, *output),
             TaskOutput::Resharing(output) => self.handle_resharing_output(context, *output),
             TaskOutput::Lists(lists) => resources.directory.install_list_change(*lists),
-            TaskOutput::Program(program) => {
-                (resources.directory).install_program(*program, engine.get_memory_budget_bytes())
-            }
+            TaskOutput::Program(program) => ProgramLoader::new(&mut resources.directory)
+                .install_program(*program, engine.get_memory_budget_bytes()),
             TaskOutput::Input(output) => match *output {
                 InputOutput::Shares(Consumer::Dealer(part), _, shares) => {
                     let HandoverSource { inputs, dealer, .. } = &mut self.source;
@@ -528,7 +527,11 @@ impl Components {
             runs.defer_old_job(context, resources, id);
         }
         runs.advance_job(context, resources, id, was_closing);
-        (resources.directory).load_needed_program(context, &mut resources.content, id);
+        ProgramLoader::new(&mut resources.directory).load_needed_program(
+            context,
+            &mut resources.content,
+            id,
+        );
         (self.service).serve_job_requests(context, resources, runs, id);
     }
 

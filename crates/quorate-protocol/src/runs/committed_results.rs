@@ -9,7 +9,7 @@ use quorate_engine::engine::Outcome;
 
 use super::{Resources, Runs};
 use crate::context::Context;
-use crate::directory::Job;
+use crate::directory::{EndTimes, Job};
 
 impl Resources {
     /// Returns whether this party has the committed result of `job`, or of a report that it may have. A file that
@@ -34,7 +34,8 @@ impl Resources {
 
     /// Returns whether a register says that a party had the result of the job `id`.
     fn has_decided_success(&self, id: &JobId) -> bool {
-        self.directory.has_recorded_success(id) || self.find_outcome(id) == Some(Outcome::Finished)
+        EndTimes::new(&self.directory).has_decided_success(id)
+            || self.find_outcome(id) == Some(Outcome::Finished)
     }
 
     /// Returns whether the parties have agreed that `job` or its set has no result, or have archived it.

@@ -18,7 +18,7 @@ use super::plan_program::find_plan_program;
 use super::randomness::{bind_dealt_randomness, pass_decision, pass_decisions};
 use super::{FailureVote, Resources, Runs};
 use crate::context::Context;
-use crate::directory::{Directory, InputMaps, Job, JobRegister, JobRegisters};
+use crate::directory::{Directory, InputMaps, Job, JobRegister, JobRegisters, ProgramLoader};
 use crate::inputs::InputGroups;
 use crate::migration::holder_rule::check_earlier_rule;
 
@@ -38,7 +38,7 @@ impl Runs {
             };
             if directory.get_archive().contains_job(id) {
                 // A client or the repair has opened it.
-                directory.admit_queued_program(id);
+                ProgramLoader::new(directory).admit_queued_program(id);
             } else if self.backlog.contains_job(plan.digest)
                 || engine.has_committed_result(plan.digest)
             {
@@ -48,7 +48,8 @@ impl Runs {
             }
         }
         for ids in [running_ids, finished_ids] {
-            directory.admit_due_programs(&ids, engine.get_memory_budget_bytes());
+            ProgramLoader::new(directory)
+                .admit_due_programs(&ids, engine.get_memory_budget_bytes());
         }
     }
 

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{Resources, Runs};
 use crate::context::Context;
-use crate::directory::InheritedOutcome;
+use crate::directory::{EndTimes, InheritedOutcome};
 
 /// The fields of an old party's [`JobView`] that no later status may fall behind.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -122,7 +122,7 @@ impl Runs {
         }
         if view.state == JobState::Finished && view.id.get_report().is_none() {
             view.finished_at =
-                (directory.find_decided_end_time(&view.id, false)).or(view.finished_at);
+                (EndTimes::new(directory).find_decided_time(&view.id, false)).or(view.finished_at);
         }
         progress.confirmed_at >= requested_at
     }

@@ -11,7 +11,7 @@ use quorate_types::time::Timestamp;
 
 use super::Resources;
 use crate::context::Context;
-use crate::directory::{Announcement, Announcements, Job, MAX_ANNOUNCED_ITEM_COUNT};
+use crate::directory::{Announcement, Announcements, EndTimes, Job, MAX_ANNOUNCED_ITEM_COUNT};
 
 const FAILURE_CAUSE: &str = "the program of the job is lost: no party still holds it";
 const LOST_LIST_CAUSE: &str = "a carried input cannot be mapped: a counterparty list is lost";
@@ -41,7 +41,7 @@ pub(super) fn find_decided_failure(resources: &Resources, job: &Job) -> Option<J
         .find_map(|id| match resources.find_outcome(&id)? {
             Outcome::Failed(cause) => {
                 let failed_job = directory.get_job(&id)?;
-                let owner = match directory.has_recorded_success(&id) {
+                let owner = match EndTimes::new(directory).has_decided_success(&id) {
                     true => failed_job,
                     false => job,
                 };
@@ -60,7 +60,8 @@ fn has_stored_success(resources: &Resources, job: &Job) -> bool {
     let (directory, id) = (&resources.directory, job.get_id());
     // Only the program tells how many reports a set has, so its stored results prove nothing.
     (job.get_plan()).is_some_and(|plan| resources.has_result(plan.digest))
-        || ((directory.has_recorded_success(&id) || directory.has_local_success(&id))
+        || ((EndTimes::new(directory).has_decided_success(&id)
+            || EndTimes::new(directory).has_local_success(&id))
             && resources.has_any_result(job))
 }
 

@@ -40,7 +40,7 @@ pub(crate) use self::resources::find_run_status;
 use self::result_check::ResultCheck;
 
 use crate::context::Context;
-use crate::directory::{Directory, Job};
+use crate::directory::{Directory, Job, ProgramLoader};
 use crate::migration::results::Migration;
 use crate::results::Results;
 
@@ -314,11 +314,13 @@ impl Runs {
             .iter_discarded_results(resources)
             .map(|(_, id)| id.clone());
         for id in Vec::from_iter(unfinished_ids) {
-            resources.directory.restore_program(&id);
+            ProgramLoader::new(&mut resources.directory).restore_program(&id);
         }
         let (directory, engine) = (&mut resources.directory, &mut resources.engine);
-        engine.set_program_bytes(directory.get_budgeted_program_bytes() + self.other_epoch_bytes);
-        if !directory.check_program_excess(engine.get_memory_budget_bytes()) {
+        engine.set_program_bytes(
+            directory.get_programs().get_budgeted_bytes() + self.other_epoch_bytes,
+        );
+        if !ProgramLoader::new(directory).check_program_excess(engine.get_memory_budget_bytes()) {
             return;
         }
         let is_settled = |(id, job): &(&JobId, &Job)| {
@@ -331,7 +333,7 @@ impl Runs {
         };
         let ids = directory.get_jobs().iter().filter(is_settled);
         for id in Vec::from_iter(ids.map(|(id, _)| id.clone())) {
-            if let Some(program) = directory.drop_program(&id)
+            if let Some(program) = ProgramLoader::new(directory).drop_program(&id)
                 && let Some(plan) = self.started_plans.get(&id)
             {
                 engine.replace_program(plan.digest, program);

@@ -18,7 +18,9 @@ use serde::{Deserialize, Serialize};
 
 use super::Resources;
 use crate::context::Context;
-use crate::directory::{Directory, Job, JobRegister, JobRegisters, MAX_ANNOUNCED_ITEM_COUNT};
+use crate::directory::{
+    Directory, EndTimes, Job, JobRegister, JobRegisters, MAX_ANNOUNCED_ITEM_COUNT,
+};
 
 /// A longer cause from a peer is replaced by this party's own.
 const MAX_PEER_CAUSE_BYTES: usize = 4096;
@@ -94,7 +96,7 @@ impl Resources {
         // that has really failed. The party's own vote, or t+1 others, then replace the signatures. Its own
         // abandonment does not, because the other parties may have the result.
         let has_evidence = |plan| {
-            directory.has_recorded_failure(id)
+            EndTimes::new(directory).has_local_failure(id)
                 || self.outcomes.get_votes_with_own(id).is_some()
                 || (self.outcomes.votes.get(id))
                     .is_some_and(|votes| votes.signatures.len() > threshold)

@@ -28,7 +28,7 @@ fn find_prepared_program(
 ) -> Option<PreparedProgram> {
     let program = job.get_program()?;
     match plan.and_then(|plan| find_plan_program(&program, plan, directory.get_roster())) {
-        Some(program) => directory.build_prepared_program(&program),
+        Some(program) => directory.get_programs().build_prepared_program(&program),
         None => job.get_prepared_program().cloned(),
     }
 }

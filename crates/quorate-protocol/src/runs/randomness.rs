@@ -76,7 +76,7 @@ impl Randomness {
                         job.get_bank_count(),
                     )
                 },
-                program: directory.borrow_program(job, program),
+                program: directory.get_programs().borrow_program(job, program),
                 keys: keys.clone(),
             });
             pass_decisions(context, directory, engine, job);

@@ -20,7 +20,7 @@ use super::Resources;
 use super::backlog::Backlog;
 use super::lost_programs::{LostPrograms, end_stored_jobs};
 use crate::context::Context;
-use crate::directory::{Directory, Job};
+use crate::directory::{CarriedInputs, Directory, Job};
 use crate::inputs::InputGroups;
 
 const SCAN_INTERVAL: Duration = Duration::from_millis(500);
@@ -242,7 +242,7 @@ fn list_carried_blobs(directory: &Directory, job: &Job) -> Vec<Digest> {
     if job.get_plan().is_none() && job.instance.occurrence.is_some() {
         for bank in 0..job.get_slots().len() {
             if let Some(SlotValue::Carried(record)) =
-                directory.find_carried_value(&job.instance, bank)
+                CarriedInputs::new(directory).find_carried_value(&job.instance, bank)
             {
                 digests.extend(record.bundle.iter_content().map(|id| id.digest));
             }

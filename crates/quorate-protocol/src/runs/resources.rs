@@ -7,7 +7,7 @@ use quorate_engine::decided_plan::Certainty;
 use quorate_engine::engine::{Engine, RunState, RunStatus};
 use quorate_engine::preparation::Preparations;
 use quorate_transfer::content::Content;
-use quorate_types::ids::{BankId, BankSet, Digest, PlanDigest};
+use quorate_types::ids::{BankId, BankSet, PlanDigest};
 use quorate_types::names::summarize_banks;
 use serde::Serialize;
 

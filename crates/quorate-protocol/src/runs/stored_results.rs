@@ -10,7 +10,7 @@ use quorate_types::ids::PlanDigest;
 
 use super::{Resources, Runs};
 use crate::context::Context;
-use crate::directory::Job;
+use crate::directory::{Job, ProgramLoader};
 use crate::migration::results::Conversion;
 use crate::results::{DerivedViews, Requirement, ResultEvent, RunSummary};
 
@@ -308,7 +308,7 @@ impl Runs {
         if let Some(id) = self.jobs_by_plan.remove(&plan) {
             self.recomputed_plans.insert(plan);
             self.started_plans.remove(&id);
-            resources.directory.restore_program(&id);
+            ProgramLoader::new(&mut resources.directory).restore_program(&id);
             resources.directory.mark_changed([id]);
         }
     }

@@ -13,7 +13,7 @@ use quorate_types::time::Timestamp;
 
 use super::reads::{Outcome, read_definition};
 use crate::context::Context;
-use crate::directory::{Directory, JobRegister, JobRegisters};
+use crate::directory::{CarriedInputs, Directory, JobRegister, JobRegisters};
 use crate::runs::Resources;
 
 /// Returns the definition that `member` has created the series `id` with, once this party knows it.
@@ -74,7 +74,8 @@ pub(super) fn read_amendment_register(
 pub(super) fn read_newest_inputs(directory: &Directory, member: MemberId, id: &JobId) -> Outcome {
     let is_known =
         find_own_series(directory, member, id)?.is_some() && directory.has_recovered_decisions();
-    Ok(is_known.then(|| ResponseBody::NewestInputs(directory.list_newest_inputs(id))))
+    Ok(is_known
+        .then(|| ResponseBody::NewestInputs(CarriedInputs::new(directory).list_newest_inputs(id))))
 }
 
 /// Answers once the register at `position` in the chain of the occurrence `id` is decided, or the chain has ended.

@@ -20,7 +20,7 @@ use super::held_inputs::AwaitedInputs;
 use super::reads::{Outcome, get_bank};
 use super::upload::{BundleState, Uploads};
 use crate::context::Context;
-use crate::directory::{Directory, Job, JobRegister, JobRegisters};
+use crate::directory::{CarriedInputs, Directory, Job, JobRegister, JobRegisters};
 use crate::inventory::InputState;
 use crate::runs::Resources;
 
@@ -112,7 +112,7 @@ pub(super) fn commit_input(
         check_proposal(directory.get_roster(), job, bank, position, proposal)
             .map_err(|cause| Refusal::InvalidRequest(cause.to_owned()))?;
         if let InputProposal::Input(record) = proposal
-            && !directory.check_input_order(job, bank, record)?
+            && !CarriedInputs::new(directory).check_input_order(job, bank, record)?
         {
             // The plan that it waits for need not change this job.
             return Ok(Some(ResponseBody::Busy));

@@ -14,7 +14,7 @@ use quorate_types::roster::Roster;
 
 use super::Requester;
 use crate::context::Context;
-use crate::directory::{Directory, Job, JobRegister, JobRegisters};
+use crate::directory::{CarriedInputs, Directory, Job, JobRegister, JobRegisters, SavedPolicies};
 use crate::runs::Resources;
 
 /// A response, or `None` if the request has to wait for a change of its job.
@@ -139,14 +139,16 @@ pub(super) fn read_slot(
     let status = status.map(|status| {
         let record = (slot.filter(|_| status.revision_count > 0))
             .and_then(|slot| slot.find_end(Certainty::Decided).record);
-        let saved_policy = (record.filter(|record| directory.may_carry_input(id, bank, record)))
-            .and_then(|record| directory.build_saved_policy(bank, record))
-            // An open slot can still take the policy that also covers added banks.
-            .map(|policy| match status.is_closed {
-                true => directory.generalize_bank_count(policy),
-                false => policy,
-            });
-        let next_occurrence = job.and_then(|job| directory.find_next_occurrence(job, bank));
+        let saved_policy = (record
+            .filter(|record| CarriedInputs::new(directory).may_carry_input(id, bank, record)))
+        .and_then(|record| SavedPolicies::new(directory).build_saved_policy(bank, record))
+        // An open slot can still take the policy that also covers added banks.
+        .map(|policy| match status.is_closed {
+            true => SavedPolicies::new(directory).generalize_bank_count(policy),
+            false => policy,
+        });
+        let next_occurrence =
+            job.and_then(|job| CarriedInputs::new(directory).find_next_occurrence(job, bank));
         let (bank, position) = (bank.to_index(), status.position);
         let key = id.to_register_key(JobRegister::Slot { bank, position });
         let has_undecided_input = directory

@@ -17,7 +17,7 @@ use quorate_types::time::Timestamp;
 
 use super::reads::{Outcome, read_definition};
 use crate::context::Context;
-use crate::directory::{ArchiveEntry, Directory, Job};
+use crate::directory::{ArchiveEntry, CarriedInputs, Directory, EndTimes, Job};
 use crate::inventory::Inventory;
 use crate::runs::{Resources, Runs};
 
@@ -399,15 +399,15 @@ pub(super) fn build_view(
         _ if directory.has_quorum(context) => JobState::Running,
         _ => JobState::Paused,
     };
-    let layer_count =
-        (directory.find_decided_layer_count(&job.get_id())).filter(|_| state == JobState::Finished);
+    let layer_count = (EndTimes::new(directory).find_decided_layer_count(&job.get_id()))
+        .filter(|_| state == JobState::Finished);
     let (layer, committed_layer) = select_layers(layer_count, run.as_ref());
     let result_time = (run.as_ref().and_then(|run| run.finished_at))
         .filter(|_| job.has_ended() && job.get_failure().is_none())
         .filter(|_| {
             job.get_report().is_some()
-                || directory
-                    .find_decided_end_time(&job.get_id(), false)
+                || EndTimes::new(directory)
+                    .find_decided_time(&job.get_id(), false)
                     .is_none()
         });
     let deadline_at = job.instance.get_deadline();
@@ -455,7 +455,7 @@ pub(super) fn build_view(
             .map(|input| Participation::from_input(&job.instance, input))
             .collect(),
         input_lifetimes: match is_current_occurrence(directory, job) {
-            true => directory.list_input_lifetimes(&job.get_id()),
+            true => CarriedInputs::new(directory).list_input_lifetimes(&job.get_id()),
             false => Vec::new(),
         },
         missed_times: list_missed_times(&job.instance, inputs.clone()),
@@ -470,11 +470,11 @@ pub(super) fn build_view(
         deadline_at,
         due_at: filter_due_time(context, due_at, deadline_at),
         finished_at: (result_time.into_iter())
-            .chain(directory.find_end_time(context, job))
+            .chain(EndTimes::new(directory).find_end_time(context, job))
             .min(),
         // A report has no register of its own.
         is_end_time_final: job.get_report().is_some()
-            || directory.is_end_time_decided(&job.get_id()),
+            || EndTimes::new(directory).is_decided(&job.get_id()),
         handoff_counts: run.map(|run| run.handoff_counts).unwrap_or_default(),
     }
 }

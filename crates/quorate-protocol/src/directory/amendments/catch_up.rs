@@ -103,7 +103,7 @@ impl Directory {
         let window = id.with_occurrence(Some(range.first))..id.clone();
         Some(job.get_id()) == id.get_predecessor()
             && (self.precedes_unopened_job(id, range.last)
-                || (self.open_jobs.range(window).count() < MAX_WINDOW_COUNT
+                || (self.open_jobs.count_jobs(window) < MAX_WINDOW_COUNT
                     && self.has_window_capacity()))
     }
 

@@ -64,13 +64,13 @@ impl Directory {
             || self.registers.get_decision(&key).is_some()
             || self.precedes_unopened_job(id, range.1.last)
             || !id.get_predecessor().is_some_and(is_unarchived);
-        if !(can_open && (is_exempt || self.history.skipped_queue.has_capacity(now))) {
-            self.history.skipped_queue.ranges.insert(id.clone(), range);
+        if !(can_open && (is_exempt || self.skipped_queue.has_capacity(now))) {
+            self.skipped_queue.ranges.insert(id.clone(), range);
             return false;
         }
         let slot_count =
             (1 + self.estimate_report_count(id, &range.0.value)) * self.roster.get_bank_count();
-        let queue = &mut self.history.skipped_queue;
+        let queue = &mut self.skipped_queue;
         let earliest = Timestamp::default() + (now - (Timestamp::default() + MAX_BURST_DURATION));
         queue.next_opening_at = queue.next_opening_at.clamp(earliest, now)
             + Duration::from_secs(slot_count as u64) / MAX_SLOTS_PER_SECOND;
@@ -80,7 +80,7 @@ impl Directory {
 
     /// Continues the range that has opened the fewest occurrences, if the limits allow it.
     pub(crate) fn advance_skipped_queue(&mut self, context: &Context) {
-        let mut ranges = std::mem::take(&mut self.history.skipped_queue.ranges);
+        let mut ranges = std::mem::take(&mut self.skipped_queue.ranges);
         ranges.retain(|id, _| self.is_unopened(id));
         // A sealed epoch closes no occurrence, so its limits would never admit another.
         for (id, (_, range)) in &ranges {
@@ -88,7 +88,7 @@ impl Directory {
                 self.changed_jobs.insert(id.clone());
             }
         }
-        if !ranges.is_empty() && self.history.skipped_queue.has_capacity(context.now) {
+        if !ranges.is_empty() && self.skipped_queue.has_capacity(context.now) {
             let has_window_capacity = self.has_window_capacity();
             let next_id = (ranges.iter())
                 .sorted_by_key(|(id, (_, range))| Some(id.get_occurrence()? - range.first))
@@ -98,7 +98,7 @@ impl Directory {
                 });
             self.changed_jobs.extend(next_id.cloned());
         }
-        self.history.skipped_queue.ranges = ranges;
+        self.skipped_queue.ranges = ranges;
     }
 
     /// Returns the unopened skipped occurrences with the ID and within the times of `filter`, in the order of a page.
@@ -110,7 +110,7 @@ impl Directory {
         let selected_number = filter.id.as_ref().and_then(JobId::get_occurrence);
         let after = filter.after.as_ref().map(|(time, _)| *time);
         let end_time = filter.until.into_iter().chain(after).min();
-        (self.history.skipped_queue.ranges.iter())
+        (self.skipped_queue.ranges.iter())
             .filter(move |(id, _)| {
                 (selected_series.as_ref()).is_none_or(|series| *series == id.with_occurrence(None))
             })

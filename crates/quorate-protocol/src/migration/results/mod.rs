@@ -36,7 +36,7 @@ use self::snapshot::ResultSnapshot;
 use self::views::FinishedReport;
 use crate::action::Action;
 use crate::context::Context;
-use crate::directory::{Directory, Job};
+use crate::directory::{Directory, Job, ProgramLoader};
 use crate::results::{DerivedViews, ResultOutput, RunSummary};
 
 /// The compiler version of all converted results.
@@ -262,7 +262,8 @@ fn load_job(
         if content.is_lost(job.get_program_blob().digest) {
             return Err("its program is lost".to_owned());
         }
-        directory.restore_program(&job.get_id());
+        let id = job.get_id();
+        ProgramLoader::new(directory).restore_program(&id);
         return Ok(None);
     };
     let (roster, plan) = (directory.get_roster(), decided.value.clone());

@@ -14,7 +14,7 @@ use quorate_types::ids::PlanDigest;
 
 use super::COMPILER_VERSION;
 use crate::context::Context;
-use crate::directory::Directory;
+use crate::directory::{Directory, select_unused_key_epochs};
 
 /// The module and the format version. The key epoch follows, and the value is the decision of its register.
 const RECORD_PREFIX: [u8; 2] = [b'm', 1];
@@ -63,7 +63,10 @@ impl RetainedKeys {
         }));
         let mut new_records = Vec::new();
         if plans.iter().any(|&plan| is_unconverted(engine, plan)) {
-            for (epoch, value) in directory.iter_key_decisions() {
+            for (epoch, value) in directory
+                .get_keys()
+                .iter_decisions(directory.get_registers())
+            {
                 if epochs.insert(epoch, (value.clone(), None)).is_none() {
                     new_records.push((encode_key(epoch), Some(value.clone())));
                 }
@@ -78,7 +81,7 @@ impl RetainedKeys {
     pub(super) fn find_keys(&mut self, directory: &Directory, epoch: u64) -> Option<Arc<PrssKeys>> {
         let (value, keys) = self.epochs.get_mut(&epoch)?;
         if keys.is_none() {
-            *keys = directory.open_keys(epoch, value).map(Arc::new);
+            *keys = directory.get_keys().open_keys(epoch, value).map(Arc::new);
         }
         keys.clone()
     }
@@ -93,7 +96,7 @@ impl RetainedKeys {
         let mut unused = BTreeSet::from_iter(self.epochs.keys().copied());
         if !self.plans.is_empty() {
             unused.retain(|_| directory.is_synced());
-            unused = directory.select_unused_key_epochs(unused);
+            unused = select_unused_key_epochs(directory, unused);
         }
         if !unused.is_empty() {
             self.epochs.retain(|epoch, _| !unused.contains(epoch));

@@ -1,12 +1,12 @@
-//! Verifies the [claimed values](super::claimed_values) of a slot: the bank's proposals, and the ends.
+//! Verifies the [claimed values](super) of a slot: the bank's proposals, and the ends.
 
 use quorate_api::plan::SlotValue;
 use quorate_api::statement::SlotProposed;
 use quorate_types::identity::Signature;
 use quorate_types::ids::{BankId, encode_value};
 
-use super::claimed_values::Verdict;
-use super::{Directory, Job, JobId, JobRegister, JobRegisters};
+use super::{ValueVerifier, Verdict};
+use crate::directory::{CarriedInputs, Job, JobId, JobRegister, JobRegisters};
 
 /// Returns whether the `claimed` end of a slot is the `derived` one, or was that before further approvals of its bank.
 fn matches_derived_end(mut claimed: SlotValue, derived: &SlotValue) -> bool {
@@ -29,7 +29,7 @@ fn remove_approvals(mut end: SlotValue) -> SlotValue {
     end
 }
 
-impl Directory {
+impl ValueVerifier<'_> {
     /// Judges `value` for the register at `position` in the slot of `bank`. `may_end` says whether the job may be due.
     pub(super) fn verify_slot_value(
         &self,
@@ -41,7 +41,7 @@ impl Directory {
         match postcard::from_bytes(value) {
             // Only a receipt proves that the bank has also sent the bundle.
             Ok(SlotValue::Fresh(_))
-                if self.registers.is_plausible(&key, value)
+                if self.directory.registers.is_plausible(&key, value)
                     || self.is_bank_proposal(slot, value) =>
             {
                 Verdict::Plausible
@@ -67,7 +67,11 @@ impl Directory {
                 value: proposal,
             };
             encode_value(signed) == value
-                && statement.is_signed_by(&self.roster, BankId::from_index(bank), signature)
+                && statement.is_signed_by(
+                    &self.directory.roster,
+                    BankId::from_index(bank),
+                    signature,
+                )
         };
         self.may_have_unsigned_slots(job)
             || postcard::from_bytes(value).as_ref().is_ok_and(is_signed)
@@ -76,22 +80,38 @@ impl Directory {
     /// Returns whether the job `id` is known, and neither its creation nor an amendment requires signatures.
     fn may_have_unsigned_slots(&self, id: &JobId) -> bool {
         let is_signed = |job: &Job| job.instance.get_specification().has_signed_slots;
-        !self.find_latest_job(id).is_some_and(is_signed)
-            && (self.get_definition(id))
+        !self.directory.find_latest_job(id).is_some_and(is_signed)
+            && (self.directory.get_definition(id))
                 .is_some_and(|definition| !definition.value.specification.has_signed_slots)
     }
 
     /// This party may lack the plan that an input is carried from, or know a later state of it than the proposer.
     fn verify_first_end(&self, id: &JobId, bank: usize, end: SlotValue) -> Verdict {
-        let job = self.jobs.get(id).filter(|job| bank < job.get_bank_count());
-        let derived = job.and_then(|job| self.find_carried_value(&job.instance, bank));
+        let job = self
+            .directory
+            .jobs
+            .get(id)
+            .filter(|job| bank < job.get_bank_count());
+        let derived = job.and_then(|job| {
+            CarriedInputs::new(self.directory).find_carried_value(&job.instance, bank)
+        });
         let is_exclusion = end == SlotValue::Excluded;
         match job.zip(derived) {
-            _ if is_exclusion && self.roster.is_bank_removed(BankId::from_index(bank)) => {
+            _ if is_exclusion
+                && self
+                    .directory
+                    .roster
+                    .is_bank_removed(BankId::from_index(bank)) =>
+            {
                 Verdict::Proven
             }
             Some((_, derived)) if matches_derived_end(end.clone(), &derived) => Verdict::Proven,
-            _ if is_exclusion && self.members.may_lack_version(&self.registers) => {
+            _ if is_exclusion
+                && self
+                    .directory
+                    .members
+                    .may_lack_version(&self.directory.registers) =>
+            {
                 Verdict::Plausible
             }
             Some((job, derived))
@@ -114,7 +134,7 @@ impl Directory {
             _ if specification.get_restatement().is_some() => {
                 ![claimed, derived].contains(&&SlotValue::Closed)
             }
-            Some(predecessor) => (self.jobs.get(&predecessor))
+            Some(predecessor) => (self.directory.jobs.get(&predecessor))
                 .is_some_and(|source| source.get_plan().is_some() && is_regular(source)),
             None => true,
         };

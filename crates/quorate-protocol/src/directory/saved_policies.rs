@@ -1,14 +1,31 @@
-//! The recipients that a bank's approvals add to the policy in its saved input.
+//! The policy in a saved input, with the recipients that its bank's approvals add.
 
+use quorate_agreement::register::Registers;
 use quorate_api::input_terms::InputTerms;
 use quorate_api::plan::InputRecord;
 use quorate_api::policy::Policy;
 use quorate_types::ids::{BankId, MemberId};
+use quorate_types::roster::Roster;
 
-use super::Directory;
 use super::members::read_approvals;
+use super::{Directory, Members};
 
-impl Directory {
+/// Reads the policies of saved inputs.
+pub(crate) struct SavedPolicies<'a> {
+    roster: &'a Roster,
+    members: &'a Members,
+    registers: &'a Registers,
+}
+
+impl<'a> SavedPolicies<'a> {
+    pub(crate) fn new(directory: &'a Directory) -> Self {
+        Self {
+            roster: directory.get_roster(),
+            members: directory.get_members(),
+            registers: directory.get_registers(),
+        }
+    }
+
     /// Returns the `record` of `bank` with those of `recipients` that its approvals add. A slot decides
     /// them, so all parties check the input against the same policy.
     pub(super) fn add_approved_recipients(
@@ -47,7 +64,7 @@ impl Directory {
             .filter_map(|&recipient| Some(self.roster.get_member(recipient)?.name.clone()));
         policy.recipients.extend(names);
         for (_, proposed) in self.members.iter_proposals() {
-            let approvals = read_approvals(&self.registers, proposed.get_fingerprint());
+            let approvals = read_approvals(self.registers, proposed.get_fingerprint());
             if (approvals.iter()).any(|approval| {
                 approval.signer == member && approval.value.approved_at >= record.committed_at
             }) {
@@ -110,11 +127,9 @@ impl Directory {
         if !is_listed && !may_be_added {
             return Some(false);
         }
-        let approved_at = (self
-            .members
-            .iter_approvals(&self.registers, member, version))
-        .map(|(_, approval)| approval.approved_at)
-        .min()?;
+        let approved_at = (self.members.iter_approvals(self.registers, member, version))
+            .map(|(_, approval)| approval.approved_at)
+            .min()?;
         Some(is_listed || approved_at >= record.committed_at)
     }
 }

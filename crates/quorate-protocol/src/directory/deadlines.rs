@@ -11,11 +11,12 @@ use quorate_types::ids::PartyId;
 use quorate_types::time::Timestamp;
 
 use super::closing::EndSupport;
-use super::{Announcement, Directory, Job};
+use super::open_jobs::OpenJobs;
+use super::{Announcement, Job};
 use crate::context::Context;
 
 #[derive(Default)]
-pub(super) struct Expiry {
+pub(super) struct PassedDeadlines {
     /// When each peer's last announcement arrived, and its deadline.
     peer_deadlines: BTreeMap<PartyId, (Timestamp, Timestamp)>,
     announced_deadline: Timestamp,
@@ -31,6 +32,11 @@ pub(super) struct PassedTimes {
 }
 
 impl PassedTimes {
+    /// Returns whether any clock that counts has passed `deadline`.
+    pub(super) fn has_passed(self, deadline: Timestamp) -> bool {
+        self.agreed_time.max(Some(self.own_time)) >= Some(deadline)
+    }
+
     /// Returns the support that the deadline of `job` gives to its ends.
     pub(super) fn get_end_support(self, job: &Job) -> EndSupport {
         match job.instance.get_deadline() {
@@ -41,16 +47,14 @@ impl PassedTimes {
     }
 }
 
-impl Directory {
-    pub(super) fn find_passed_times(&self, context: &Context) -> PassedTimes {
+impl PassedDeadlines {
+    pub(super) fn find_passed_times(&self, context: &Context, threshold: usize) -> PassedTimes {
         let own_time = context.get_confirmed_time();
-        let times = (self.expiry.peer_deadlines.values())
+        let times = (self.peer_deadlines.values())
             .filter(|(received_at, _)| context.now - *received_at <= ANNOUNCEMENT_LIFETIME)
             .map(|&(_, deadline)| deadline)
             .chain([own_time]);
-        let agreed_time = times
-            .sorted()
-            .nth_back(self.roster.get_parameters().threshold);
+        let agreed_time = times.sorted().nth_back(threshold);
         PassedTimes {
             own_time,
             agreed_time,
@@ -58,42 +62,22 @@ impl Directory {
     }
 
     /// Records that the clock of `peer` has passed `deadline`.
-    pub(crate) fn record_passed_deadline(
-        &mut self,
-        context: &Context,
-        peer: PartyId,
-        deadline: Timestamp,
-    ) {
-        self.expiry
-            .peer_deadlines
-            .insert(peer, (context.now, deadline));
-        self.mark_late_jobs(context);
+    pub(super) fn record_deadline(&mut self, now: Timestamp, peer: PartyId, deadline: Timestamp) {
+        self.peer_deadlines.insert(peer, (now, deadline));
     }
 
     /// Announces the latest deadline of an open job that this party's clock has passed.
-    pub(super) fn announce_passed_deadline(&mut self, context: &mut Context) {
-        let deadlines = (self.iter_open_jobs()).map(|(_, job)| job.instance.get_deadline());
+    pub(super) fn announce_deadline(&mut self, context: &mut Context, open_jobs: &OpenJobs) {
+        let deadlines = open_jobs.iter_deadlines().map(|(deadline, _)| deadline);
         if let Some(deadline) = deadlines
-            .filter(|&time| time <= context.get_confirmed_time())
-            .max()
-            && (deadline > self.expiry.announced_deadline || context.now >= self.expiry.repeat_at)
+            .take_while(|&time| time <= context.get_confirmed_time())
+            .last()
+            && (deadline > self.announced_deadline || context.now >= self.repeat_at)
         {
-            self.expiry.announced_deadline = deadline;
-            self.expiry.repeat_at = context.now + *RETRANSMISSION_TIMEOUTS.start();
+            self.announced_deadline = deadline;
+            self.repeat_at = context.now + *RETRANSMISSION_TIMEOUTS.start();
             let message = Announcement::PassedDeadline(deadline).into();
             (context.outbox).send_message(context.responsive_peers, message, Delivery::Control);
         }
-    }
-
-    /// Marks the open jobs as changed whose deadline has passed since their last step.
-    pub(super) fn mark_late_jobs(&mut self, context: &Context) {
-        let times = self.find_passed_times(context);
-        let is_late = |job: &Job| {
-            job.get_report().is_none()
-                && !job.is_amendable
-                && times.get_end_support(job) > job.ends.absence_support
-        };
-        let late_jobs = self.open_jobs.iter().filter(|id| is_late(&self.jobs[id]));
-        self.changed_jobs.extend(late_jobs.cloned());
     }
 }
