@@ -119,6 +119,7 @@ One file per design decision: the problem, the options, their measurements and w
 - [Read errors, and repair in chunks](repair.md)
 - [Recovery of many retained jobs](retained-jobs.md)
 - [What deletes data, or declares it lost](deletion-audit.md)
+- [One inventory of what a party needs](inventory.md)
 - [Transport and link emulation](transport.md)
 - [Congestion control](congestion-control.md)
 - [Packet loss](packet-loss.md)
