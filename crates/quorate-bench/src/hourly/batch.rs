@@ -1,10 +1,11 @@
 //! The jobs of one hour: their files, their submissions and their results.
 
+use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use futures_util::future::{join_all, try_join_all};
+use futures_util::future::{BoxFuture, FutureExt, Shared, join_all, try_join_all};
 use quorate::dataset::{Dataset, DatasetFiles, RowSelection};
 use quorate_files::Report;
 use quorate_sim::report_set::GeneratedSet;
@@ -25,7 +26,12 @@ const FAILED_SUBMISSION_TIMEOUT: Duration = Duration::from_secs(20);
 /// Jobs whose inputs are submitted together.
 pub struct Batch {
     jobs: Vec<BatchJob>,
+    has_manifests: bool,
 }
+
+/// The process that submits all inputs of one bank, and their times by job.
+type ManifestSubmission =
+    Shared<BoxFuture<'static, Result<Arc<BTreeMap<String, SavedInput>>, String>>>;
 
 struct BatchJob {
     /// The ID that the banks submit to.
@@ -51,6 +57,7 @@ pub struct BatchShape {
     pub counterparty_count: usize,
     pub min_holder_count: usize,
     pub spread: Duration,
+    pub has_manifests: bool,
     pub set: Option<GeneratedSet>,
 }
 
@@ -99,6 +106,7 @@ impl Batch {
         });
         Ok(Self {
             jobs: jobs.collect::<Result<_, _>>()?,
+            has_manifests: shape.has_manifests,
         })
     }
 
@@ -181,9 +189,15 @@ impl Batch {
 
     /// Submits all inputs from `start_at` on, and checks and times the results.
     pub async fn run_jobs(&self, cluster: &Arc<CommandCluster>, start_at: Instant) -> Measurement {
+        let banks = cluster.get_banks().iter().filter(|_| self.has_manifests);
+        let manifests =
+            Vec::from_iter(banks.map(|bank| self.start_manifest(cluster, bank, start_at)));
         let runs = self.jobs.iter().map(async |job| {
             let mut measurement = Measurement::default();
-            if let Err(error) = job.run_job(cluster, start_at, &mut measurement).await {
+            if let Err(error) = job
+                .run_job(cluster, start_at, &manifests, &mut measurement)
+                .await
+            {
                 (measurement.violations).push(format!("{}: {error:#}", job.full_id));
             }
             measurement
@@ -194,6 +208,25 @@ impl Batch {
         }
         measurement
     }
+
+    fn start_manifest(
+        &self,
+        cluster: &Arc<CommandCluster>,
+        bank: BankId,
+        start_at: Instant,
+    ) -> ManifestSubmission {
+        let jobs = (self.jobs.iter()).filter(|job| !job.late_banks.contains(bank));
+        let inputs = Vec::from_iter(
+            jobs.map(|job| (job.id.clone(), job.files.inputs[bank.to_index()].clone())),
+        );
+        let cluster = cluster.clone();
+        let submit_inputs = async move {
+            sleep_until(start_at.into()).await;
+            let times = cluster.submit_manifest(bank, &inputs).await;
+            times.map(Arc::new).map_err(|error| error.to_string())
+        };
+        submit_inputs.boxed().shared()
+    }
 }
 
 impl BatchJob {
@@ -201,6 +234,7 @@ impl BatchJob {
         &self,
         cluster: &Arc<CommandCluster>,
         start_at: Instant,
+        manifests: &[ManifestSubmission],
         measurement: &mut Measurement,
     ) -> anyhow::Result<()> {
         let names =
@@ -214,10 +248,16 @@ impl BatchJob {
         let submissions: Vec<_> = (cluster.get_banks().iter().zip(&self.delays))
             .filter(|&(bank, _)| !self.late_banks.contains(bank))
             .map(|(bank, &delay)| {
-                (
-                    self.start_submission(cluster, bank, start_at + delay),
-                    delay,
-                )
+                let submission = match manifests.get(bank.to_index()).cloned() {
+                    Some(manifest) => {
+                        let id = self.id.clone();
+                        spawn_task(
+                            async move { Ok(manifest.await.map_err(anyhow::Error::msg)?[&id]) },
+                        )
+                    }
+                    None => self.start_submission(cluster, bank, start_at + delay),
+                };
+                (submission, delay)
             })
             .collect();
         let (mut last_started_at, mut due_at) = (start_at, start_at);

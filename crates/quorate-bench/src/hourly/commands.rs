@@ -1,5 +1,6 @@
 //! Drives a local cluster through the commands of a `quorate` executable of any release.
 
+use std::collections::BTreeMap;
 use std::ffi::OsStr;
 use std::path::{Path, PathBuf};
 use std::process::Stdio;
@@ -146,9 +147,47 @@ impl CommandCluster {
         id: &str,
         input_path: &Path,
     ) -> anyhow::Result<SavedInput> {
+        let inputs = self.run_submission(bank, [id.as_ref(), input_path.as_os_str()]);
+        inputs.await.map(|(input, _)| input)
+    }
+
+    /// Runs `input submit --manifest` for the job IDs and files in `inputs`, and returns the times of each.
+    pub async fn submit_manifest(
+        &self,
+        bank: BankId,
+        inputs: &[(String, PathBuf)],
+    ) -> anyhow::Result<BTreeMap<String, SavedInput>> {
+        let config_path = self.get_client_config_path(self.get_member(bank));
+        let path = config_path.with_file_name("inputs.toml");
+        let tables =
+            (inputs.iter()).map(|(id, file)| format!("[[input]]\njob = {id:?}\nfile = {file:?}\n"));
+        std::fs::write(&path, String::from_iter(tables))?;
+        let submission = self.run_submission(bank, ["--manifest".as_ref(), path.as_os_str()]);
+        let (last_input, saved_times) = submission.await?;
+        // A bank can act on each input as soon as it is reported.
+        let times = inputs.iter().map(|(id, _)| {
+            let saved_at = saved_times.get(id).copied().unwrap_or(last_input.saved_at);
+            let exited_at = saved_at;
+            (
+                id.clone(),
+                SavedInput {
+                    saved_at,
+                    exited_at,
+                },
+            )
+        });
+        Ok(times.collect())
+    }
+
+    /// Returns the times of the last input, and by job or series when each was reported as saved.
+    async fn run_submission(
+        &self,
+        bank: BankId,
+        arguments: [&OsStr; 2],
+    ) -> anyhow::Result<(SavedInput, BTreeMap<String, Instant>)> {
         let member = self.get_member(bank);
-        let mut command = self.build_command(member, ["input", "submit", id]);
-        let mut child = (command.arg(input_path).stdout(Stdio::null()))
+        let mut command = self.build_command(member, ["input", "submit"]);
+        let mut child = (command.args(arguments).stdout(Stdio::null()))
             .stderr(Stdio::piped())
             .spawn()?;
         // Hundreds of clients stand for as many hosts, and must not starve the parties.
@@ -158,20 +197,28 @@ impl CommandCluster {
             setpriority_process(Some(pid), CLIENT_NICE_VALUE)?;
         }
         let mut lines = BufReader::new(child.stderr.take().context("no stderr pipe")?).lines();
-        let (mut saved_at, mut last_line) = (None, String::new());
+        let (mut saved_times, mut last_line) = (BTreeMap::new(), String::new());
         while let Some(line) = lines.next_line().await? {
-            if line.starts_with("Saved") {
-                saved_at = Some(Instant::now());
+            if let Some((_, job)) = line
+                .split_once(" for job ")
+                .filter(|_| line.starts_with("Saved"))
+            {
+                let id = job.split([' ', '@']).next().unwrap_or(job);
+                saved_times.insert(id.to_owned(), Instant::now());
             }
             last_line = line;
         }
         let status = child.wait().await?;
         ensure!(status.success(), "{bank}: {status}: {last_line}");
         let exited_at = Instant::now();
-        Ok(SavedInput {
-            saved_at: saved_at.unwrap_or(exited_at),
-            exited_at,
-        })
+        let saved_at = saved_times.values().copied().max().unwrap_or(exited_at);
+        Ok((
+            SavedInput {
+                saved_at,
+                exited_at,
+            },
+            saved_times,
+        ))
     }
 
     /// Runs `job result --wait`, and returns the report and the time of the process's exit.

@@ -26,6 +26,9 @@ pub struct HourlyOptions {
     /// Starts each submission at a random time within this interval
     #[arg(long, value_name = "DURATION", default_value = "0s", value_parser = humantime::parse_duration)]
     pub spread: Duration,
+    /// Starts one `input submit --manifest` process per bank, in place of one per bank and job
+    #[arg(long, conflicts_with = "spread")]
+    pub manifest: bool,
     /// The caps of the slow bank in `slow-bank`; the other figures are those of the first
     #[arg(long, value_name = "B", value_delimiter = ',', default_value = "10,1")]
     pub slow_bank_mbit: Vec<f64>,

@@ -54,6 +54,7 @@ async fn run_load(
         counterparty_count: options.counterparties,
         min_holder_count: options.hourly.min_holders,
         spread,
+        has_manifests: false,
         set: None,
     };
     let (input_directory, mut random) = (

@@ -43,6 +43,7 @@ pub async fn run_round(
             counterparty_count: options.counterparties,
             min_holder_count: options.hourly.min_holders,
             spread: options.hourly.spread,
+            has_manifests: options.hourly.manifest,
             set: (options.scenario == Scenario::HourlySet).then_some(GeneratedSet {
                 report_count: BURST_JOB_COUNT,
                 counterparty_count: options.counterparties,
