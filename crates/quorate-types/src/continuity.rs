@@ -2,6 +2,8 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::ids::Digest;
+
 /// Names a period during which the parties' memory has kept every binding of a job to a plan. It
 /// is public, and no restored disk makes an earlier value current again. The order selects among the
 /// values that running parties know; a value from a disk may be greater than the current one.
@@ -19,6 +21,18 @@ impl ContinuityValue {
         Self {
             round: 0,
             random_bytes,
+        }
+    }
+
+    /// Returns the value that the randomness of a job names in its `binding_round` under this value.
+    pub fn derive_job_value(self, binding_round: u32) -> Self {
+        if binding_round == 0 {
+            return self;
+        }
+        let digest = Digest::from_value("quorate v1 binding round", &(self, binding_round));
+        Self {
+            round: self.round,
+            random_bytes: std::array::from_fn(|index| digest.0[index]),
         }
     }
 }

@@ -133,7 +133,7 @@ pub enum RegisterEvent {
         /// The entry.
         value: Bytes,
     },
-    /// [`Registers::get_continuity`] has changed, and no earlier binding holds under the new value.
+    /// [`Registers::get_job_continuity`] has changed for some jobs. No earlier binding holds under a new value.
     ContinuityChanged,
     /// A job is bound to the plan that this party has requested.
     Bound {
@@ -286,14 +286,19 @@ impl Registers {
         self.continuity.get_value()
     }
 
-    /// Returns the continuity value if the job of `group` is bound to `plan` under it. Otherwise
+    /// Returns the continuity value that the randomness of the job of `group` names in its current binding round.
+    pub fn get_job_continuity(&self, group: &[u8]) -> Option<ContinuityValue> {
+        self.continuity.get_job_value(group)
+    }
+
+    /// Returns [`Self::get_job_continuity`] if the job of `group` is bound to `plan` under it. Otherwise
     /// [`RegisterEvent::Bound`] follows. No party ever gets the same value for another plan.
     pub fn bind_decided_plan(&mut self, group: &[u8], plan: PlanDigest) -> Option<ContinuityValue> {
         self.continuity.bind_plan(group, plan, true)
     }
 
     /// Starts the binding of `plan` before its decision. If another plan is decided, the
-    /// continuity value may have to change.
+    /// job may need another binding round.
     pub fn endorse_probable_plan(&mut self, group: &[u8], plan: PlanDigest) {
         self.continuity.bind_plan(group, plan, false);
     }

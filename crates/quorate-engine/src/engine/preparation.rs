@@ -150,11 +150,9 @@ impl Engine {
         }
     }
 
-    /// Moves all pools to `value`. Returns the jobs that then need [`Self::record_binding`].
-    pub fn set_continuity(&mut self, value: ContinuityValue) -> Vec<JobDigest> {
-        let mut jobs = self.open_jobs.set_continuity(value);
-        jobs.retain(|&job| (self.find_pool(job)).is_some_and(|pool| pool.set_continuity(value)));
-        jobs
+    /// Moves the pool of `job` to `value`. Returns whether it then needs [`Self::record_binding`].
+    pub fn set_continuity(&mut self, job: JobDigest, value: ContinuityValue) -> bool {
+        (self.find_pool(job)).is_some_and(|pool| pool.set_continuity(value))
     }
 
     /// Lets `plan` consume the segments that its job has under `value`.

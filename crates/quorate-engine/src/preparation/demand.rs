@@ -5,6 +5,7 @@ use std::sync::Arc;
 use quorate_circuit::Program;
 use quorate_math::SharingParameters;
 use quorate_transfer::content::Urgency;
+use quorate_types::continuity::ContinuityValue;
 use quorate_types::ids::Digest;
 use quorate_types::time::Timestamp;
 
@@ -94,6 +95,8 @@ pub struct Demand<'a> {
     pub position: JobPosition,
     /// The key epoch that its plan has, or is expected to have.
     pub key_epoch: u64,
+    /// A claim is usable only under the job's continuity value that it was dealt for.
+    pub continuity: Option<ContinuityValue>,
     /// The decided claim of its latest attempt that has one.
     pub claim: Option<&'a Claim>,
     /// Whether this party knows of a submission to the job.

@@ -25,7 +25,7 @@ use bytes::Bytes;
 use quorate_api::pairwise_keys::PairwiseKeys;
 use quorate_component::peers::timeouts::DEALING_REPEAT_INTERVAL;
 use quorate_transfer::content::Content;
-use quorate_types::continuity::ContinuityValue;
+
 use quorate_types::entropy::Entropy;
 use quorate_types::identity::Identity;
 use quorate_types::ids::{Digest, JobDigest, PartyId, PartySet};
@@ -56,14 +56,6 @@ const BATCH_INTERVAL: Duration = Duration::from_millis(60);
 /// How many preparations of an open job are replaced after a failed check. The due job counts
 /// further failures as its own.
 const MAX_REJECTION_COUNT: usize = 3;
-
-/// What the preparations depend on besides the jobs.
-pub struct ClusterView {
-    /// A claim is usable only under the continuity value that it was dealt for.
-    pub continuity: Option<ContinuityValue>,
-    /// The parties that deal first.
-    pub preferred_dealers: PartySet,
-}
 
 /// What the owner must do.
 pub enum Event {
@@ -219,7 +211,7 @@ impl Preparations {
         &mut self,
         context: &mut Context,
         content: &mut Content,
-        view: &ClusterView,
+
         demands: &[Demand],
     ) {
         self.next_advance_at = context.now + ADVANCE_INTERVAL;
@@ -229,7 +221,6 @@ impl Preparations {
         let mut pass = Pass {
             context,
             content,
-            view,
             unused_generations: std::mem::take(&mut self.generations),
             unclaimed_bytes: 0,
         };
@@ -265,7 +256,7 @@ impl Preparations {
     }
 
     fn advance_job(&mut self, pass: &mut Pass, demand: &Demand, job: &mut JobState) {
-        let Some(continuity) = pass.view.continuity else {
+        let Some(continuity) = demand.continuity else {
             return self.publish_preparation(demand.position.job, job, None);
         };
         let has_private_blobs = self.scheme.has_private_blobs();
@@ -413,7 +404,10 @@ impl Preparations {
         generation.is_optional = is_optional;
         generation.spare_dealers.record_queue(pass.unclaimed_bytes);
         pass.unclaimed_bytes += demand.program.size_bytes;
-        let (dealers, priority) = (pass.view.preferred_dealers, demand.position.priority);
+        let (dealers, priority) = (
+            pass.context.peer_view.healthy_parties,
+            demand.position.priority,
+        );
         let offers = generation.collect_offers(
             pass.context,
             pass.content,
@@ -551,7 +545,7 @@ impl Preparations {
 struct Pass<'a, 'b> {
     context: &'a mut Context<'b>,
     content: &'a mut Content,
-    view: &'a ClusterView,
+
     /// The generations that no job has asked for so far.
     unused_generations: BTreeMap<Digest, Generation>,
     /// The size of the preparations so far that have no claim.
@@ -566,6 +560,7 @@ mod tests {
     use quorate_component::context::Context;
     use quorate_math::SharingParameters;
     use quorate_transfer::content;
+    use quorate_types::continuity::ContinuityValue;
     use rand::SeedableRng;
 
     use super::*;
@@ -625,6 +620,7 @@ mod tests {
             program,
             position,
             key_epoch: 0,
+            continuity,
             claim: None,
             has_inputs: false,
             packed_progress: PackedProgress::default(),
@@ -633,12 +629,9 @@ mod tests {
                 ..Default::default()
             },
         }];
-        let view = ClusterView {
-            continuity,
-            preferred_dealers: PartySet::from_iter([context.party]),
-        };
+        context.peer_view.healthy_parties = PartySet::from_iter([context.party]);
         for _ in 0..2 {
-            preparations.advance_jobs(context, content, &view, &demands);
+            preparations.advance_jobs(context, content, &demands);
         }
         // No peer holds a bundle, so no claim is proposed.
         assert!(preparations.poll_event().is_none());

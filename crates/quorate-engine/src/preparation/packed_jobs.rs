@@ -192,8 +192,8 @@ mod tests {
 
     use super::*;
     use crate::job_order::JobPosition;
+    use crate::preparation::DealtBundles;
     use crate::preparation::tests::{create_context, create_preparations};
-    use crate::preparation::{ClusterView, DealtBundles};
 
     const PARTY_COUNT: usize = 22;
 
@@ -209,10 +209,7 @@ mod tests {
             ..ReportParameters::new(20_000, 10)
         }));
         let program = PreparedProgram::new(&program, parameters, &DealtBundles, 0).unwrap();
-        let view = ClusterView {
-            continuity: Some(ContinuityValue::from_bytes([1; 16])),
-            preferred_dealers: PartySet::from_iter([PartyId(1)]),
-        };
+
         let jobs = [1, 2].map(|byte| JobDigest(Digest([byte; 32])));
         for &has_inputs in input_states {
             let demands = jobs.map(|job| Demand {
@@ -222,12 +219,13 @@ mod tests {
                     job,
                 },
                 key_epoch: 0,
+                continuity: Some(ContinuityValue::from_bytes([1; 16])),
                 claim: None,
                 has_inputs,
                 state: Default::default(),
                 packed_progress: PackedProgress::default(),
             });
-            preparations.advance_jobs(context, content, &view, &demands);
+            preparations.advance_jobs(context, content, &demands);
             context.now = context.now + Duration::from_secs(1);
         }
         jobs.map(|job| preparations.predict_lane_count(job, &program) == Some(1))

@@ -5,6 +5,7 @@ use quorate_circuit::report::ReportParameters;
 use quorate_circuit::{COMPILER_VERSION, Program};
 use quorate_component::action::Action;
 use quorate_math::SharingParameters;
+use quorate_types::continuity::ContinuityValue;
 
 use super::claim::Offer;
 use super::tests::{create_context, create_preparations};
@@ -53,16 +54,14 @@ fn list_requested_dealers(priority: Priority, standby: Option<u8>) -> Vec<u8> {
             job: generation.job,
         },
         key_epoch: 0,
+        continuity: Some(generation.continuity),
         claim: None,
         has_inputs: false,
         packed_progress: PackedProgress::default(),
         state: AttemptState::default(),
     };
-    let view = ClusterView {
-        continuity: Some(generation.continuity),
-        preferred_dealers: PartySet::from_iter([PartyId(1)]),
-    };
-    preparations.advance_jobs(context, content, &view, &[demand]);
+    context.peer_view.healthy_parties = PartySet::from_iter([PartyId(1)]);
+    preparations.advance_jobs(context, content, &[demand]);
     // The announcement of the holdings goes to all peers, and a request to one.
     let actions = std::iter::from_fn(|| context.outbox.poll_action());
     Vec::from_iter(actions.filter_map(|action| match action {

@@ -9,13 +9,13 @@ use quorate_circuit::{Phase, ProgramContext};
 use quorate_engine::engine::{Assignment, PreparationGrant, RandomnessSource};
 use quorate_engine::job_order::{JobPosition, Priority};
 use quorate_engine::preparation::{
-    AttemptState, ClusterView, Demand, Event, PackedProgress, Preparation, PreparedProgram,
+    AttemptState, Demand, Event, PackedProgress, Preparation, PreparedProgram,
 };
 use quorate_types::ids::JobDigest;
 use quorate_types::time::Timestamp;
 
 use super::plan_program::find_plan_program;
-use super::randomness::bind_decided_plan;
+use super::randomness::{bind_decided_plan, get_job_continuity};
 use super::{Resources, Runs};
 use crate::context::Context;
 use crate::directory::{Directory, Job, JobRegister};
@@ -60,6 +60,7 @@ fn build_demand<'a>(
             Some(Closing::Run { key_epoch, .. }) => key_epoch,
             _ => expected_key_epoch,
         },
+        continuity: get_job_continuity(directory, &job.get_id()),
         claim: job.get_claim(),
         has_inputs: job.iter_input_blobs().next().is_some(),
         state,
@@ -117,11 +118,8 @@ impl Runs {
             &mut demands,
             resources.sums.get_size_bytes(),
         );
-        let view = ClusterView {
-            continuity: resources.directory.get_registers().get_continuity(),
-            preferred_dealers: context.peer_view.healthy_parties,
-        };
-        (resources.preparations).advance_jobs(context, &mut resources.content, &view, &demands);
+
+        (resources.preparations).advance_jobs(context, &mut resources.content, &demands);
         for demand in &demands {
             (resources.engine).predict_preparation(
                 &resources.preparations,

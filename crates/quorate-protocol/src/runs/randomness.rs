@@ -62,23 +62,26 @@ impl Randomness {
             let suppliers = job.get_suppliers().iter();
             let banks = suppliers.map(|bank| bank.to_index());
 
-            engine.open_jobs.create_pool(OpenJob {
-                job: job.digest,
-                opening_time: job.instance.get_opening_time(),
-                deadline: job.instance.get_deadline() + job.get_rank_offset(),
-                program_context: ProgramContext {
-                    summed_banks: (banks.clone().skip(1))
-                        .filter(|_| job.has_summed_inputs())
-                        .collect(),
-                    included_banks: banks.collect(),
-                    ..program.create_context(
-                        directory.get_roster().get_parameters(),
-                        job.get_bank_count(),
-                    )
+            engine.open_jobs.create_pool(
+                OpenJob {
+                    job: job.digest,
+                    opening_time: job.instance.get_opening_time(),
+                    deadline: job.instance.get_deadline() + job.get_rank_offset(),
+                    program_context: ProgramContext {
+                        summed_banks: (banks.clone().skip(1))
+                            .filter(|_| job.has_summed_inputs())
+                            .collect(),
+                        included_banks: banks.collect(),
+                        ..program.create_context(
+                            directory.get_roster().get_parameters(),
+                            job.get_bank_count(),
+                        )
+                    },
+                    program: directory.get_programs().borrow_program(job, program),
+                    keys: keys.clone(),
                 },
-                program: directory.get_programs().borrow_program(job, program),
-                keys: keys.clone(),
-            });
+                get_job_continuity(directory, &job.get_id()),
+            );
             pass_decisions(context, directory, engine, job);
         }
         let attempt = Attempt(job.get_claim().map_or(0, |claim| claim.get_attempt()));
@@ -102,14 +105,24 @@ impl Randomness {
         }
     }
 
-    /// Moves all dealt randomness to the current continuity value.
+    /// Moves the dealt randomness of each job to its current continuity value.
     pub(super) fn update_continuity(&self, resources: &mut Resources) {
-        if let Some(value) = resources.directory.get_registers().get_continuity() {
-            let jobs = resources.engine.set_continuity(value);
-            let ids = jobs.iter().filter_map(|&job| self.get_job_id(job));
-            resources.directory.mark_changed(ids.cloned());
+        let Self::Dealt(_, jobs) = self else {
+            return;
+        };
+        for (&job, id) in jobs {
+            if let Some(value) = get_job_continuity(&resources.directory, id)
+                && resources.engine.set_continuity(job, value)
+            {
+                resources.directory.mark_changed([id.clone()]);
+            }
         }
     }
+}
+
+/// Returns the continuity value that the randomness of the job `id` names. A report has that of its set.
+pub(super) fn get_job_continuity(directory: &Directory, id: &JobId) -> Option<ContinuityValue> {
+    (directory.get_registers()).get_job_continuity(&id.with_report(None).to_group())
 }
 
 /// Passes the decisions of the dealing registers of `job` to the engine.

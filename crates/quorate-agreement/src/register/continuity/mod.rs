@@ -3,13 +3,13 @@
 //! Registers can decide twice if many disks are rolled back. Randomness that is made before a plan
 //! is known therefore names a [`ContinuityValue`], and serves only the plan that 2t+1 parties have
 //! endorsed under that value. The value and the endorsements exist only in memory. A restarted
-//! party recovers them from n-2t peers, or else replaces the value. `docs/continuity.md` has the
-//! argument.
+//! party recovers them from n-2t peers, or else replaces the value. Conflicting endorsements move only
+//! their job to another binding round, which has a derived value. `docs/continuity.md` has the argument.
 
 mod quorum_timer;
 mod state;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -24,7 +24,7 @@ use rand::Rng;
 use serde::{Deserialize, Serialize};
 
 use self::quorum_timer::QuorumTimer;
-pub(super) use self::state::{ContinuityState, Endorsement, Endorsements, JobKey, Origin};
+pub(super) use self::state::{ContinuityState, Endorsement, Endorsements, JobKey, Origin, Rounds};
 use super::RegisterEvent;
 use super::incarnation::{Incarnation, IncarnationVector};
 use super::quorums::Quorums;
@@ -35,6 +35,8 @@ use crate::register::context::Context;
 const IDLE_ENDORSEMENT_COUNT: usize = 1 << 12;
 const IDLE_DURATION: Duration = Duration::from_secs(120);
 pub(super) const MAX_ENDORSEMENT_COUNT: usize = 1 << 14;
+/// Every vote carries the rounds, so the value is renewed once this many have ended.
+pub(super) const MAX_ENDED_ROUND_COUNT: u64 = 512;
 /// A message with more endorsements stays off the control connection.
 const MAX_CONTROL_ENDORSEMENT_COUNT: usize = 512;
 
@@ -48,11 +50,13 @@ pub(super) enum Message {
     Answer {
         requester: Incarnation,
         origin: Option<Origin>,
+        rounds: Rounds,
         /// Present if the sender holds the value of `origin`.
         endorsements: Option<Endorsements>,
     },
     Votes {
         value: ContinuityValue,
+        rounds: Rounds,
         endorsements: Endorsements,
         /// The receiver answers with its own endorsements of these jobs. It endorses the given plan
         /// if it has endorsed none.
@@ -88,19 +92,27 @@ struct PendingBinding {
     retry: Option<RetryTimer>,
 }
 
+/// What ends a wait that no peer's answer can end.
+enum Remedy {
+    /// The party draws a new value.
+    Renewal,
+    /// The jobs with conflicting endorsements move to their next binding rounds.
+    NextRounds,
+}
+
 /// The continuity protocol at one party.
 pub(super) struct Continuity {
     state: ContinuityState,
     quorums: Quorums,
     entropy: Entropy,
     pending_bindings: BTreeMap<JobKey, PendingBinding>,
-    /// The endorsements that the next message to all peers carries.
-    unsent_endorsements: Endorsements,
+    /// The jobs whose endorsements the next message to all peers carries.
+    unsent_jobs: BTreeSet<JobKey>,
     /// The held value of the last `ContinuityChanged` event.
     reported_value: Option<ContinuityValue>,
     /// Repeats the requests of a recovery, or compares the held value with one peer's.
     retry: RetryTimer,
-    /// Runs while only a renewal can help.
+    /// Runs while only a renewal or a further binding round can help.
     renewal_timer: QuorumTimer,
     last_endorsed_at: Timestamp,
     messages: VecDeque<(PartySet, Message)>,
@@ -115,7 +127,7 @@ impl Continuity {
             quorums,
             entropy,
             pending_bindings: BTreeMap::new(),
-            unsent_endorsements: Endorsements::new(),
+            unsent_jobs: BTreeSet::new(),
             reported_value: None,
             retry: RetryTimer::new(context.now),
             renewal_timer: QuorumTimer::default(),
@@ -127,6 +139,10 @@ impl Continuity {
 
     pub(crate) fn get_value(&self) -> Option<ContinuityValue> {
         self.state.get_held_value()
+    }
+
+    pub(crate) fn get_job_value(&self, group: &[u8]) -> Option<ContinuityValue> {
+        self.state.get_job_value(compute_job_key(group))
     }
 
     /// Discards the value, and starts to recover it as `incarnation`.
@@ -142,7 +158,7 @@ impl Continuity {
         self.send_requests(PartySet::from_iter([peer]));
     }
 
-    /// Works toward binding the job of `group` to `plan`. Returns the held value once it is bound.
+    /// Works toward binding the job of `group` to `plan`. Returns the job's value once it is bound.
     pub(crate) fn bind_plan(
         &mut self,
         group: &[u8],
@@ -165,7 +181,7 @@ impl Continuity {
             self.pending_bindings.insert(job, pending);
             self.endorse_pending_plan(job);
         }
-        self.get_value().filter(|_| self.is_bound(job, plan))
+        (self.state.get_job_value(job)).filter(|_| self.is_bound(job, plan))
     }
 
     /// Stops working toward a binding of the job of `group`. Its endorsement remains.
@@ -192,6 +208,7 @@ impl Continuity {
                 let answer = Message::Answer {
                     requester: incarnation,
                     origin: self.state.get_origin().cloned(),
+                    rounds: self.state.get_rounds().clone(),
                     endorsements: self.state.get_endorsements().cloned(),
                 };
                 self.messages.push_back((sender, answer));
@@ -199,10 +216,12 @@ impl Continuity {
             Message::Answer {
                 requester,
                 origin,
+                rounds,
                 endorsements,
             } => {
                 if self.learn_origin(context, origin) && requester == self.state.get_incarnation() {
-                    self.state.record_answer(peer, endorsements.as_ref());
+                    self.state
+                        .record_answer(peer, &rounds, endorsements.as_ref());
                     if self.get_value() != self.reported_value {
                         self.handle_state_change(context);
                     }
@@ -212,10 +231,11 @@ impl Continuity {
                 self.send_announcement(sender);
             }
             Message::Votes {
+                rounds,
                 endorsements,
                 queries,
                 ..
-            } => self.handle_votes(peer, endorsements, queries),
+            } => self.handle_votes(peer, &rounds, endorsements, queries),
         }
     }
 
@@ -229,11 +249,20 @@ impl Continuity {
     /// Runs the timers. `vector` has the latest known incarnation of each party.
     pub(crate) fn handle_tick(&mut self, context: &Context, vector: &IncarnationVector) {
         let (now, peers) = (context.now, context.responsive_peers);
-        if self.poll_renewal(context) {
-            self.state
-                .renew_value(self.entropy.random(), vector.clone());
-            self.send_announcement(context.peers);
-            self.handle_state_change(context);
+        match self.poll_remedy(context) {
+            Some(Remedy::Renewal) => {
+                self.state
+                    .renew_value(self.entropy.random(), vector.clone());
+                self.send_announcement(context.peers);
+                self.handle_state_change(context);
+            }
+            Some(Remedy::NextRounds) => {
+                let jobs = Vec::from_iter(self.iter_conflicting_jobs());
+                jobs.iter().for_each(|&job| self.state.advance_round(job));
+                self.handle_round_changes(&jobs);
+                self.send_queries(context.peers, |job| jobs.contains(&job));
+            }
+            None => {}
         }
         if self.retry.poll_expiry(now) {
             self.send_requests(context.peers);
@@ -259,9 +288,10 @@ impl Continuity {
 
     /// Returns the next message and its receivers.
     pub(crate) fn poll_message(&mut self, context: &Context) -> Option<(PartySet, Message)> {
-        if !self.unsent_endorsements.is_empty() {
+        if !self.unsent_jobs.is_empty() {
             self.last_endorsed_at = context.now;
-            let endorsements = std::mem::take(&mut self.unsent_endorsements);
+            let jobs = std::mem::take(&mut self.unsent_jobs);
+            let endorsements = self.list_endorsements(jobs);
             self.send_votes(context.peers, endorsements, BTreeMap::new());
         }
         self.messages.pop_front()
@@ -284,7 +314,7 @@ impl Continuity {
     fn handle_state_change(&mut self, context: &Context) {
         self.retry = RetryTimer::new(context.now);
         self.renewal_timer = QuorumTimer::default();
-        self.unsent_endorsements.clear();
+        self.unsent_jobs.clear();
         let value = self.get_value();
         if std::mem::replace(&mut self.reported_value, value) != value {
             tracing::debug!(?value, "the continuity value changed");
@@ -301,6 +331,31 @@ impl Continuity {
         }
     }
 
+    /// Starts the work that follows a change of the binding rounds of `jobs`.
+    fn handle_round_changes(&mut self, jobs: &[JobKey]) {
+        if jobs.is_empty() || self.get_value().is_none() {
+            return;
+        }
+        tracing::info!(job_count = jobs.len(), "a binding round started");
+        self.renewal_timer = QuorumTimer::default();
+        self.events.push_back(RegisterEvent::ContinuityChanged);
+        (self.pending_bindings).retain(|job, pending| pending.is_decided || !jobs.contains(job));
+        jobs.iter().for_each(|&job| self.endorse_pending_plan(job));
+    }
+
+    /// Returns the jobs whose decided plans are not bound, and of which this party has endorsed another.
+    fn iter_conflicting_jobs(&self) -> impl Iterator<Item = JobKey> {
+        (self.pending_bindings.iter())
+            .filter(|(_, pending)| pending.is_decided && pending.is_conflicting)
+            .map(|(&job, _)| job)
+    }
+
+    fn list_endorsements(&self, jobs: impl IntoIterator<Item = JobKey>) -> Endorsements {
+        (jobs.into_iter())
+            .filter_map(|job| Some((job, self.state.get_endorsement(job)?)))
+            .collect()
+    }
+
     fn endorse_pending_plan(&mut self, job: JobKey) {
         let Some(plan) = self.pending_bindings.get(&job).map(|pending| pending.plan) else {
             return;
@@ -315,7 +370,7 @@ impl Continuity {
         let is_new = self.state.get_endorsement(job).is_none();
         let endorsement = self.state.endorse_plan(job, plan)?;
         if is_new {
-            self.unsent_endorsements.insert(job, endorsement);
+            self.unsent_jobs.insert(job);
         }
         self.report_binding(job);
         Some(endorsement)
@@ -324,21 +379,20 @@ impl Continuity {
     fn handle_votes(
         &mut self,
         peer: PartyId,
+        rounds: &Rounds,
         endorsements: Endorsements,
         queries: BTreeMap<JobKey, PlanDigest>,
     ) {
+        let advanced_jobs = self.state.follow_rounds(rounds);
+        self.handle_round_changes(&advanced_jobs);
         for (job, endorsement) in endorsements {
-            match endorsement {
-                Endorsement::Plan(plan) => self.state.record_vote(peer, job, plan),
-                Endorsement::Bound(plan) => self.state.record_binding(job, plan),
-                Endorsement::Abstention => {}
-            }
+            (self.state).record_endorsement(peer, (job, rounds.get_round(job)), endorsement);
             self.report_binding(job);
         }
         let answers: Endorsements = (queries.into_iter())
             .filter_map(|(job, plan)| Some((job, self.endorse_plan(job, plan)?)))
             .collect();
-        if !answers.is_empty() {
+        if !answers.is_empty() || rounds != self.state.get_rounds() {
             self.send_votes(PartySet::from_iter([peer]), answers, BTreeMap::new());
         }
     }
@@ -352,32 +406,37 @@ impl Continuity {
         }
     }
 
-    /// Returns whether this party must replace the value.
-    fn poll_renewal(&mut self, context: &Context) -> bool {
+    /// Returns the remedy that is due, if any.
+    fn poll_remedy(&mut self, context: &Context) -> Option<Remedy> {
         let is_quorum = |peers: PartySet| peers.len() + 1 >= self.quorums.vote_count;
         let endorsement_count = self.state.get_endorsements().map_or(0, BTreeMap::len);
         let max_count = match context.now - self.last_endorsed_at >= IDLE_DURATION {
             true => IDLE_ENDORSEMENT_COUNT,
             false => MAX_ENDORSEMENT_COUNT,
         };
-        let is_conflicting =
-            |pending: &PendingBinding| pending.is_decided && pending.is_conflicting;
+        let is_full = endorsement_count >= max_count
+            || self.state.get_rounds().count_ended_rounds() >= MAX_ENDED_ROUND_COUNT;
+        let mut remedy = Remedy::Renewal;
         let peers = context.responsive_peers;
         let (peers, timeout) = match self.state.get_recovery_progress() {
             // Fewer than n-2t parties remain that could hold the value.
-            Some((responders, holders)) if is_quorum(responders - holders) => return true,
+            Some((responders, holders)) if is_quorum(responders - holders) => return Some(remedy),
             Some((responders, _)) if (peers - responders).is_empty() => (peers, RENEWAL_TIMEOUT),
             Some((responders, _)) => (peers & responders, RENEWAL_ANSWER_TIMEOUT),
-            None if endorsement_count >= max_count => (peers, Duration::ZERO),
-            None if self.pending_bindings.values().any(is_conflicting) => (peers, RENEWAL_TIMEOUT),
+            None if is_full => (peers, Duration::ZERO),
+            None if self.iter_conflicting_jobs().next().is_some() => {
+                remedy = Remedy::NextRounds;
+                (peers, RENEWAL_TIMEOUT)
+            }
             None => {
                 self.renewal_timer = QuorumTimer::default();
-                return false;
+                return None;
             }
         };
         (self.renewal_timer)
             .record_contact(context.now, peers, self.quorums.vote_count)
             .is_some_and(|duration| duration >= timeout)
+            .then_some(remedy)
     }
 
     fn send_announcement(&mut self, receivers: PartySet) {
@@ -394,15 +453,13 @@ impl Continuity {
     }
 
     /// Asks for the endorsements of the decided pending plans whose job satisfies `predicate`. A
-    /// message without queries still makes a receiver with another value answer.
+    /// message without queries still makes a receiver with another value or a later round answer.
     fn send_queries(&mut self, receivers: PartySet, predicate: impl Fn(JobKey) -> bool) {
         let queries: BTreeMap<_, _> = (self.pending_bindings.iter())
             .filter(|&(&job, pending)| pending.is_decided && predicate(job))
             .map(|(&job, pending)| (job, pending.plan))
             .collect();
-        let endorsements = (queries.keys())
-            .filter_map(|&job| Some((job, self.state.get_endorsement(job)?)))
-            .collect();
+        let endorsements = self.list_endorsements(queries.keys().copied());
         self.send_votes(receivers, endorsements, queries);
     }
 
@@ -415,6 +472,7 @@ impl Continuity {
         if let Some(value) = self.get_value() {
             let message = Message::Votes {
                 value,
+                rounds: self.state.get_rounds().clone(),
                 endorsements,
                 queries,
             };

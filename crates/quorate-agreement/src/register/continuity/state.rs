@@ -17,10 +17,10 @@ pub(crate) struct Origin {
     pub founders: IncarnationVector,
 }
 
-/// A hash of a job's register group. A collision only causes a renewal of the value.
+/// A hash of a job's register group. A collision only causes a further binding round.
 pub(crate) type JobKey = u64;
 
-/// What one party says about one job under one value.
+/// What one party says about one job in one binding round of one value.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub(crate) enum Endorsement {
     /// The only plan that the party supports.
@@ -49,6 +49,22 @@ impl Endorsement {
 }
 
 pub(crate) type Endorsements = BTreeMap<JobKey, Endorsement>;
+
+/// The greatest binding round of each job that has left round 0. All endorsements of a job that a state or a
+/// message has belong to this round.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) struct Rounds(BTreeMap<JobKey, u32>);
+
+impl Rounds {
+    pub(crate) fn get_round(&self, job: JobKey) -> u32 {
+        self.0.get(&job).copied().unwrap_or(0)
+    }
+
+    /// Returns the number of rounds that have ended, over all jobs.
+    pub(crate) fn count_ended_rounds(&self) -> u64 {
+        self.0.values().copied().map(u64::from).sum()
+    }
+}
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 enum Phase {
@@ -84,6 +100,7 @@ pub(crate) struct ContinuityState {
     /// That of the greatest known value.
     origin: Option<Origin>,
     phase: Phase,
+    rounds: Rounds,
     endorsements: Endorsements,
 }
 
@@ -95,6 +112,7 @@ impl ContinuityState {
             incarnation,
             origin: None,
             phase: Phase::default(),
+            rounds: Rounds::default(),
             endorsements: Endorsements::new(),
         }
     }
@@ -114,6 +132,15 @@ impl ContinuityState {
 
     pub(crate) fn get_held_value(&self) -> Option<ContinuityValue> {
         (self.get_known_value()).filter(|_| matches!(self.phase, Phase::Holding { .. }))
+    }
+
+    pub(crate) fn get_rounds(&self) -> &Rounds {
+        &self.rounds
+    }
+
+    /// Returns the value that the randomness of `job` names, if the party holds one.
+    pub(crate) fn get_job_value(&self, job: JobKey) -> Option<ContinuityValue> {
+        Some((self.get_held_value()?).derive_job_value(self.rounds.get_round(job)))
     }
 
     /// Returns all endorsements, if the party holds the value.
@@ -159,8 +186,38 @@ impl ContinuityState {
         is_greater
     }
 
-    /// Counts the answer of `peer`, which has `endorsements` if it holds the known value.
-    pub(crate) fn record_answer(&mut self, peer: PartyId, endorsements: Option<&Endorsements>) {
+    /// Moves `job` to its next binding round. This is safe at any time.
+    pub(crate) fn advance_round(&mut self, job: JobKey) {
+        let round = self.rounds.get_round(job).saturating_add(1);
+        self.follow_rounds(&Rounds([(job, round)].into()));
+    }
+
+    /// Moves to those of `rounds` that are greater, and returns their jobs. The party never endorses in an earlier round again.
+    pub(crate) fn follow_rounds(&mut self, rounds: &Rounds) -> Vec<JobKey> {
+        let mut jobs = Vec::new();
+        for (&job, &round) in &rounds.0 {
+            if round > self.rounds.get_round(job) {
+                self.rounds.0.insert(job, round);
+                self.endorsements.remove(&job);
+                if let Phase::Holding { votes } = &mut self.phase {
+                    votes.remove(&job);
+                }
+                jobs.push(job);
+            }
+        }
+        jobs
+    }
+
+    /// Counts the answer of `peer`, which has its `rounds`, and `endorsements` if it holds the known value.
+    pub(crate) fn record_answer(
+        &mut self,
+        peer: PartyId,
+        rounds: &Rounds,
+        endorsements: Option<&Endorsements>,
+    ) {
+        if self.get_held_value().is_none() {
+            self.follow_rounds(rounds);
+        }
         let Phase::Recovering {
             responders,
             holders,
@@ -172,8 +229,10 @@ impl ContinuityState {
         if let Some(endorsements) = endorsements {
             holders.insert(peer);
             for (&job, &endorsement) in endorsements {
-                let own = self.endorsements.entry(job).or_insert(endorsement);
-                *own = own.merge_with(endorsement);
+                if rounds.get_round(job) == self.rounds.get_round(job) {
+                    let own = self.endorsements.entry(job).or_insert(endorsement);
+                    *own = own.merge_with(endorsement);
+                }
             }
         }
         if (self.quorums).is_sync_complete(responders.len() + 1, holders.len()) {
@@ -210,8 +269,22 @@ impl ContinuityState {
         self.get_endorsement(job)
     }
 
-    /// Counts that `party` supports `plan` under the held value.
-    pub(crate) fn record_vote(&mut self, party: PartyId, job: JobKey, plan: PlanDigest) {
+    /// Counts what `party` says about `job` in `round` of the held value.
+    pub(crate) fn record_endorsement(
+        &mut self,
+        party: PartyId,
+        (job, round): (JobKey, u32),
+        endorsement: Endorsement,
+    ) {
+        match endorsement {
+            _ if round != self.rounds.get_round(job) => {}
+            Endorsement::Plan(plan) => self.record_vote(party, job, plan),
+            Endorsement::Bound(plan) => self.record_binding(job, plan),
+            Endorsement::Abstention => {}
+        }
+    }
+
+    fn record_vote(&mut self, party: PartyId, job: JobKey, plan: PlanDigest) {
         let is_bound = matches!(self.get_endorsement(job), Some(Endorsement::Bound(_)));
         if !is_bound && let Phase::Holding { votes } = &mut self.phase {
             let job_votes = votes.entry(job).or_default();
@@ -222,8 +295,7 @@ impl ContinuityState {
         }
     }
 
-    /// Records that 2t+1 parties have supported `plan` under the held value.
-    pub(crate) fn record_binding(&mut self, job: JobKey, plan: PlanDigest) {
+    fn record_binding(&mut self, job: JobKey, plan: PlanDigest) {
         if let Phase::Holding { votes } = &mut self.phase {
             votes.remove(&job);
             self.endorsements.insert(job, Endorsement::Bound(plan));

@@ -8,7 +8,7 @@ use quorate_types::ids::{Digest, PlanDigest};
 use rand::Rng;
 
 use crate::register::Registers;
-use crate::register::continuity::MAX_ENDORSEMENT_COUNT;
+use crate::register::continuity::{MAX_ENDED_ROUND_COUNT, MAX_ENDORSEMENT_COUNT};
 use crate::register::testing::{Cluster, HOP_MS};
 
 const PLAN: PlanDigest = PlanDigest(Digest([1; 32]));
@@ -93,7 +93,7 @@ const OUTAGE_CYCLES: [&[(Range<usize>, u64)]; 2] = [
     &[(0..3, 400), (3..6, 400), (6..9, 400)],
 ];
 
-/// Checks that the value is renewed after `block_parties`, during each of the [`OUTAGE_CYCLES`].
+/// Checks that the value of the job changes after `block_parties`, during each of the [`OUTAGE_CYCLES`].
 fn assert_renewal_during_outages(block_parties: impl Fn(&mut Cluster)) {
     for cycle in OUTAGE_CYCLES {
         let mut cluster = Cluster::start_cluster(11, 3);
@@ -105,7 +105,7 @@ fn assert_renewal_during_outages(block_parties: impl Fn(&mut Cluster)) {
             cluster.partition_network(parties.clone());
             cluster.run_for(*duration_ms);
         }
-        let value = cluster.get_registers(8).get_continuity();
+        let value = cluster.get_registers(8).get_job_continuity(b"job");
         assert!(value.is_some_and(|value| value != old_value), "{cycle:?}");
     }
 }
@@ -116,7 +116,7 @@ fn value_with_too_few_holders_is_renewed_by_an_intermittent_quorum() {
 }
 
 #[test]
-fn value_with_a_conflicting_endorsement_is_renewed_by_an_intermittent_quorum() {
+fn round_with_a_conflicting_endorsement_is_ended_by_an_intermittent_quorum() {
     assert_renewal_during_outages(|cluster| {
         cluster.call_parties(0..4, |registers| {
             registers.endorse_probable_plan(b"job", OTHER_PLAN);
@@ -151,17 +151,41 @@ fn one_party_binds_a_plan_that_no_other_has_requested() {
 }
 
 #[test]
-fn decided_plan_gets_a_new_value_if_another_plan_was_endorsed() {
+fn conflict_changes_only_the_value_of_its_job_also_at_absent_and_restarted_parties() {
     let mut cluster = Cluster::start_cluster(4, 1);
     let (old_value, _) = wait_for_value(&mut cluster);
     cluster.call_parties(0..2, |registers| {
         registers.endorse_probable_plan(b"job", OTHER_PLAN);
     });
-    bind_plan(&mut cluster, 0..4, PLAN);
-    cluster.run_for(3000);
-    let (value, _) = wait_for_value(&mut cluster);
+    cluster.partition_network([3]);
+    bind_plan(&mut cluster, 0..3, PLAN);
+    cluster.run_for(5000);
+    let value = old_value.derive_job_value(1);
     assert_ne!(value, old_value);
-    assert_eq!(bind_plan(&mut cluster, 0..4, PLAN), [Some(value); 4]);
+    assert_eq!(bind_plan(&mut cluster, 0..3, PLAN), [Some(value); 3]);
+
+    cluster.heal_links();
+    cluster.start_parties([0]);
+    cluster.run_for(10_000);
+    for registers in cluster.iter_running() {
+        assert_eq!(registers.get_job_continuity(b"job"), Some(value));
+        assert_eq!(registers.get_job_continuity(b"other job"), Some(old_value));
+    }
+    assert_eq!(bind_plan(&mut cluster, [0], OTHER_PLAN), [None]);
+}
+
+#[test]
+fn value_is_renewed_at_the_limit_on_binding_rounds() {
+    let mut cluster = Cluster::start_cluster(3, 1);
+    let (old_value, _) = wait_for_value(&mut cluster);
+    cluster.call_parties([0], |registers| {
+        for index in 0..MAX_ENDED_ROUND_COUNT {
+            registers.endorse_probable_plan(&index.to_le_bytes(), OTHER_PLAN);
+            registers.bind_decided_plan(&index.to_le_bytes(), PLAN);
+        }
+    });
+    cluster.run_for(5000);
+    assert_ne!(wait_for_value(&mut cluster).0, old_value);
 }
 
 #[test]

@@ -1,7 +1,7 @@
 //! A model of the continuity value for one job with two plans, which calls the production rules.
 //!
 //! It has no disks and no registers: any party may endorse either plan, as after any number of
-//! rollbacks. A request and its answer are one step. Votes stay in flight forever, and a plan counts
+//! rollbacks, and may start the next binding round. A request and its answer are one step. Votes stay in flight forever, and a plan counts
 //! as bound as soon as some receiver could count 2t+1 of them.
 
 use std::collections::BTreeSet;
@@ -10,7 +10,7 @@ use quorate_types::continuity::ContinuityValue;
 use quorate_types::ids::{Digest, PartyId, PlanDigest};
 use stateright::{Checker, HasDiscoveries, Model, Property};
 
-use crate::register::continuity::{ContinuityState, Endorsement, JobKey, Origin};
+use crate::register::continuity::{ContinuityState, Endorsement, JobKey, Origin, Rounds};
 use crate::register::incarnation::{Incarnation, IncarnationVector};
 use crate::register::quorums::Quorums;
 
@@ -29,6 +29,10 @@ enum Weakening {
     NoFencing,
     /// A value is a counter that a restored disk repeats.
     RepeatedValue,
+    /// An answer omits the binding round of a job that has no endorsement in it.
+    RecoveryWithoutEmptyRounds,
+    /// A vote counts in the round that its sender has reached later.
+    VoteWithoutRound,
 }
 
 #[derive(Clone)]
@@ -37,6 +41,8 @@ struct ContinuityModel {
     quorums: Quorums,
     max_restart_count: u64,
     max_renewal_count: u8,
+    /// The last binding round.
+    max_round: u32,
     weakening: Option<Weakening>,
 }
 
@@ -48,6 +54,7 @@ struct Process {
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 struct Vote {
+    /// The value of the job in the round of the vote.
     value: ContinuityValue,
     plan: PlanDigest,
     sender: PartyId,
@@ -66,6 +73,7 @@ struct State {
 enum Step {
     Restart(usize),
     Renew(usize),
+    AdvanceRound(usize),
     Request { requester: usize, responder: usize },
     Endorse { party: usize, plan_index: usize },
 }
@@ -77,6 +85,7 @@ impl ContinuityModel {
             quorums: Quorums::new(party_count, 1),
             max_restart_count,
             max_renewal_count,
+            max_round: 0,
             weakening: None,
         }
     }
@@ -127,7 +136,11 @@ impl ContinuityModel {
             let mut receiver = receiver.clone();
             self.receive_vector(&mut receiver, &vote.vector);
             let is_current = receiver.vector[&vote.sender] == vote.vector[&vote.sender];
-            receiver.rules.record_vote(vote.sender, JOB, vote.plan);
+            (receiver.rules).record_endorsement(
+                vote.sender,
+                (JOB, 0),
+                Endorsement::Plan(vote.plan),
+            );
             (is_current || self.weakening == Some(Weakening::NoFencing))
                 && self.can_bind(&receiver, &votes[index + 1..])
         })
@@ -179,6 +192,9 @@ impl Model for ContinuityModel {
             if state.renewal_count < self.max_renewal_count {
                 steps.push(Step::Renew(party));
             }
+            if state.processes[party].rules.get_rounds().get_round(JOB) < self.max_round {
+                steps.push(Step::AdvanceRound(party));
+            }
             steps.extend((0..PLANS.len()).map(|plan_index| Step::Endorse { party, plan_index }));
             let peers = (0..self.party_count).filter(|&peer| peer != party);
             steps.extend(peers.map(|responder| Step::Request {
@@ -203,6 +219,22 @@ impl Model for ContinuityModel {
                 let Process { rules, vector } = &mut state.processes[party];
                 rules.renew_value([random_byte; 16], vector.clone());
             }
+            Step::AdvanceRound(party) => {
+                let rules = &mut state.processes[party].rules;
+                let value = rules.get_job_value(JOB)?;
+                rules.advance_round(JOB);
+                if self.weakening == Some(Weakening::VoteWithoutRound) {
+                    let next_value = rules.get_job_value(JOB)?;
+                    let votes = previous
+                        .votes
+                        .iter()
+                        .filter(|vote| (vote.value, vote.sender.to_index()) == (value, party));
+                    state.votes.extend(votes.map(|vote| Vote {
+                        value: next_value,
+                        ..vote.clone()
+                    }));
+                }
+            }
             Step::Request {
                 requester,
                 responder,
@@ -215,13 +247,20 @@ impl Model for ContinuityModel {
                 if self.weakening == Some(Weakening::RecoveryWithoutEndorsements) {
                     endorsements = endorsements.map(|_| Default::default());
                 }
-                (own.rules).record_answer(PartyId(responder as u8), endorsements.as_ref());
+                let is_round_omitted = self.weakening
+                    == Some(Weakening::RecoveryWithoutEmptyRounds)
+                    && peer.rules.get_endorsement(JOB).is_none();
+                let rounds = match is_round_omitted {
+                    true => &Rounds::default(),
+                    false => peer.rules.get_rounds(),
+                };
+                (own.rules).record_answer(PartyId(responder as u8), rounds, endorsements.as_ref());
             }
             Step::Endorse { party, plan_index } => {
                 let Process { rules, vector } = &mut state.processes[party];
                 state.votes.insert(Vote {
                     plan: rules.endorse_plan(JOB, PLANS[plan_index])?.get_plan()?,
-                    value: rules.get_held_value()?,
+                    value: rules.get_job_value(JOB)?,
                     sender: PartyId(party as u8),
                     vector: vector.clone(),
                 });
@@ -286,6 +325,30 @@ fn allowed_clusters_are_safe() {
 }
 
 #[test]
+#[ignore = "second tier"]
+fn binding_rounds_are_safe() {
+    assert_safe(ContinuityModel {
+        max_round: 1,
+        ..ContinuityModel::with_minimal_overlap(1, 0)
+    });
+}
+
+#[test]
+#[ignore = "takes minutes"]
+fn exhaustive_binding_rounds_are_safe() {
+    for model in [
+        ContinuityModel::with_minimal_overlap(2, 0),
+        ContinuityModel::new(3, 2, 0),
+        ContinuityModel::new(4, 1, 0),
+    ] {
+        assert_safe(ContinuityModel {
+            max_round: 1,
+            ..model
+        });
+    }
+}
+
+#[test]
 #[ignore = "takes minutes"]
 fn exhaustive_three_restarts_are_safe() {
     assert_safe(ContinuityModel::with_minimal_overlap(3, 0));
@@ -309,6 +372,20 @@ fn counting_earlier_incarnations_is_unsafe() {
 #[test]
 fn value_without_fresh_randomness_is_unsafe() {
     assert_rule_is_needed(Weakening::RepeatedValue, 1);
+}
+
+#[test]
+fn recovery_without_empty_rounds_and_votes_without_rounds_are_unsafe() {
+    for weakening in [
+        Weakening::RecoveryWithoutEmptyRounds,
+        Weakening::VoteWithoutRound,
+    ] {
+        assert_violation(ContinuityModel {
+            max_round: 1,
+            weakening: Some(weakening),
+            ..ContinuityModel::with_minimal_overlap(1, 0)
+        });
+    }
 }
 
 #[test]

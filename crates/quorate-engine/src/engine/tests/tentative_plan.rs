@@ -138,14 +138,17 @@ impl Cluster {
                 ..build_assignment(mode, randomness)
             };
             if mode == Mode::Dealt {
-                engine.open_jobs.create_pool(OpenJob {
-                    job: JOB,
-                    opening_time: Timestamp::default(),
-                    deadline: Timestamp::default(),
-                    program: assignment.program.clone(),
-                    program_context: assignment.program_context.clone(),
-                    keys: pairwise_keys,
-                });
+                engine.open_jobs.create_pool(
+                    OpenJob {
+                        job: JOB,
+                        opening_time: Timestamp::default(),
+                        deadline: Timestamp::default(),
+                        program: assignment.program.clone(),
+                        program_context: assignment.program_context.clone(),
+                        keys: pairwise_keys,
+                    },
+                    None,
+                );
             }
             Party {
                 engine,
@@ -257,7 +260,7 @@ impl Cluster {
                     assignment.program_context.phase = Phase::Preparation;
                     engine.start_preparation(context, assignment, preparation.clone());
                 }
-                engine.set_continuity(preparation.continuity);
+                engine.set_continuity(JOB, preparation.continuity);
                 engine.start_job(context, assignment);
                 engine.record_binding(context, PLAN, preparation.continuity);
                 engine.set_preparation(

@@ -20,8 +20,6 @@ pub struct OpenJobs {
     pools: BTreeMap<JobDigest, (OpenJob, SegmentPool)>,
     /// The plan that has each other pool.
     plans: BTreeMap<JobDigest, (OpenJob, PlanDigest)>,
-    /// The latest value that this party has held.
-    continuity: Option<ContinuityValue>,
 }
 
 impl OpenJobs {
@@ -87,12 +85,6 @@ impl OpenJobs {
             || (self.pools.get(&job)).is_some_and(|(_, pool)| has_window(pool))
     }
 
-    /// Gives `value` to future pools. Returns the jobs that have a pool already.
-    pub(crate) fn set_continuity(&mut self, value: ContinuityValue) -> Vec<JobDigest> {
-        self.continuity = Some(value);
-        Vec::from_iter(self.iter_jobs())
-    }
-
     /// Returns the attempt that `job`, which has no plan in the engine, will start in.
     pub fn get_attempt_state(&self, job: JobDigest) -> AttemptState {
         let pool = self.pools.get(&job);
@@ -103,10 +95,10 @@ impl OpenJobs {
 
     /// Creates the pool of a job, which is filled before the job is due if memory allows. With
     /// dealt randomness, one call must precede the start of the job.
-    pub fn create_pool(&mut self, open_job: OpenJob) {
+    pub fn create_pool(&mut self, open_job: OpenJob, continuity: Option<ContinuityValue>) {
         let mut pool = SegmentPool::new(open_job.job, open_job.keys.clone());
         pool.state.consumer.limit_bytes = Some(0);
-        pool.state.claims.continuity.set_value(self.continuity);
+        pool.state.claims.continuity.set_value(continuity);
         self.pools.insert(open_job.job, (open_job, pool));
     }
 
@@ -222,15 +214,18 @@ mod tests {
                 std::sync::Arc::new(DealtSource(keys.clone(), JOB)),
             );
             let (mut jobs, mut pool) = (OpenJobs::default(), SegmentPool::new(JOB, keys.clone()));
-            assert_eq!(jobs.set_continuity(CONTINUITY), []);
-            jobs.create_pool(OpenJob {
-                job: JOB,
-                opening_time: context.now,
-                deadline: context.now,
-                program: assignment.program,
-                program_context: assignment.program_context,
-                keys,
-            });
+
+            jobs.create_pool(
+                OpenJob {
+                    job: JOB,
+                    opening_time: context.now,
+                    deadline: context.now,
+                    program: assignment.program,
+                    program_context: assignment.program_context,
+                    keys,
+                },
+                Some(CONTINUITY),
+            );
             jobs.get_pool_mut(JOB)
                 .unwrap()
                 .update_open_job(Attempt(2), false);
