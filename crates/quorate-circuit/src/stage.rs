@@ -245,7 +245,9 @@ pub enum RandomVector {
 }
 
 /// One part of one bundle.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, serde::Serialize, serde::Deserialize,
+)]
 pub struct InputId {
     /// Who shared the bundle.
     pub source: InputSource,
@@ -254,7 +256,9 @@ pub struct InputId {
 }
 
 /// Who shared a bundle.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, serde::Serialize, serde::Deserialize,
+)]
 pub enum InputSource {
     /// The client of the bank with this zero-based index. The bundle holds its values.
     Bank(usize),

@@ -8,6 +8,7 @@ use quorate_api::request::Response;
 use quorate_types::delivery::Delivery;
 use quorate_types::ids::{ClientId, PartyId, PartySet};
 
+use crate::spool::SpoolOperation;
 use crate::storage::{BlobName, RecordKey, WriteId};
 
 /// An effect for the caller to perform.
@@ -59,6 +60,8 @@ pub enum Action<Message, TaskOutput> {
     ReadBlob(BlobName),
     /// Deletes a blob, if it exists.
     DeleteBlob(BlobName),
+    /// Accesses the spool, for `Party::handle_spool_event`.
+    Spool(SpoolOperation),
     /// Ends `DiskCondition::Damaged` once all earlier record writes are durable.
     MarkDiskIntact,
     /// Runs a task off the event loop, and passes its output to `Party::handle_computed`.
@@ -103,6 +106,7 @@ impl<Message, TaskOutput: 'static> Action<Message, TaskOutput> {
             },
             Self::ReadBlob(name) => Action::ReadBlob(name),
             Self::DeleteBlob(name) => Action::DeleteBlob(name),
+            Self::Spool(operation) => Action::Spool(operation),
             Self::MarkDiskIntact => Action::MarkDiskIntact,
             Self::Compute(Task { priority, run }) => Action::Compute(Task {
                 priority,

@@ -6,4 +6,5 @@ pub mod action;
 pub mod context;
 pub mod peers;
 pub mod retry;
+pub mod spool;
 pub mod storage;

@@ -9,6 +9,8 @@ use bytes::Bytes;
 pub use quorate_api::write_error::WriteError;
 use quorate_types::ids::{Digest, PlanDigest};
 
+use crate::spool::SpoolKey;
+
 /// Identifies a write until `Party::handle_written` reports its outcome.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct WriteId(pub u64);
@@ -40,6 +42,8 @@ pub struct StoredState {
     pub records: BTreeMap<RecordKey, Bytes>,
     /// The names of all blobs.
     pub blobs: BTreeSet<BlobName>,
+    /// The size in bytes of each spool file.
+    pub spool_files: BTreeMap<SpoolKey, u64>,
 }
 
 /// The key of the empty record that exists until every file of a restored disk has been read.

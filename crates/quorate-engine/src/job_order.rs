@@ -41,7 +41,8 @@ impl Priority {
         Self::Due(due_at + compute_size_delay(program))
     }
 
-    pub(crate) fn is_due(self) -> bool {
+    /// Returns whether the job is due.
+    pub fn is_due(self) -> bool {
         matches!(self, Self::Due(_))
     }
 

@@ -8,3 +8,4 @@ pub mod engine;
 pub mod job_order;
 pub mod lazy_program;
 pub mod preparation;
+pub mod spool;

@@ -52,6 +52,7 @@ impl NodeConfig {
         let storage = &mut config.storage;
         for relative_path in [&mut storage.data_directory, &mut storage.state_file]
             .into_iter()
+            .chain(&mut storage.spool_directory)
             .chain(&mut config.pid_file)
         {
             *relative_path = base_directory.join(&relative_path);

@@ -64,6 +64,7 @@ impl EpochIo {
             } => self.storage.write_blob(id, name, data, priority),
             Action::ReadBlob(name) => self.storage.read_blob(name),
             Action::DeleteBlob(name) => self.storage.delete_blob(name),
+            Action::Spool(operation) => self.storage.access_spool(operation),
             Action::MarkDiskIntact => self.storage.mark_intact(),
             Action::Compute(task) => tasks.spawn_task(self.epoch, task),
         }

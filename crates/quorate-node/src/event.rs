@@ -47,6 +47,7 @@ impl EventSender {
         let event = match event {
             StorageEvent::Written(id, result) => PartyEvent::Written(id, result),
             StorageEvent::Read(name, data) => PartyEvent::Read(name, data),
+            StorageEvent::Spool(event) => PartyEvent::Spool(event),
         };
         self.send_event(Event::Party(epoch, event, None));
     }

@@ -16,6 +16,7 @@ use quorate_component::peers::timeouts::FREEZE_GRACE_PERIOD;
 use quorate_component::peers::{
     ClockMonitor, ClockOffset, Forwarding, ReportOrder, Router, Session,
 };
+use quorate_component::spool::SpoolEvent;
 use quorate_component::storage::{BlobName, ReadResult, StoredState, WriteError, WriteId};
 use quorate_engine::engine::{EngineConfig, EngineStatistics};
 use quorate_evaluation::dealing::SegmentId;
@@ -285,6 +286,13 @@ impl Party {
         });
     }
 
+    /// Applies the outcome of an operation on the spool.
+    pub fn handle_spool_event(&mut self, now: Timestamp, event: SpoolEvent) {
+        self.run_handler(now, |context, components| {
+            components.resources.handle_spool_event(context, event)
+        });
+    }
+
     /// Applies the output of a task.
     pub fn handle_computed(&mut self, now: Timestamp, output: TaskOutput) {
         self.run_handler(now, |context, components| {
@@ -297,6 +305,15 @@ impl Party {
         loop {
             if let Some(action) = self.forwarded_actions.pop_front() {
                 return Some(action);
+            }
+            if let Some(operation) = self
+                .components
+                .resources
+                .engine
+                .get_spool_mut()
+                .poll_operation()
+            {
+                return Some(Action::Spool(operation));
             }
             let action = self.outbox.poll_action()?;
             let offers = &mut self.components.resources.engine.offers;

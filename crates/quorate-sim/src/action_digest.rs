@@ -2,6 +2,7 @@
 
 use std::sync::{Arc, Mutex};
 
+use quorate_component::spool::SpoolOperation;
 use quorate_protocol::action::Action;
 use quorate_types::ids::{Digest, PartyId, encode_value};
 
@@ -36,6 +37,9 @@ impl ActionDigest {
             }
             Action::ReadBlob(name) => encode_value(&("read", format!("{name:?}"))),
             Action::DeleteBlob(name) => encode_value(&("delete", format!("{name:?}"))),
+            Action::Spool(SpoolOperation::Write(key, _)) => encode_value(&("spool", key.content)),
+            Action::Spool(SpoolOperation::Read(key)) => encode_value(&("load", key.content)),
+            Action::Spool(SpoolOperation::Delete(key)) => encode_value(&("discard", key.content)),
             Action::MarkDiskIntact => encode_value(&"intact"),
             Action::Compute(task) => encode_value(&("compute", task.priority)),
         };

@@ -37,6 +37,8 @@ pub struct ClusterConfig {
     pub max_evaluation_time: Duration,
     /// If not zero, a slow disk delays only its reads, and by this much.
     pub slow_read_delay: Duration,
+    /// Whether the end of a process deletes its spool, so that a restart loses all prepared randomness.
+    pub is_spool_volatile: bool,
     /// Whether every frame and disk write is searched for [`crate::planted`] amounts.
     pub has_cleartext_search: bool,
     /// Receives every action of every party.
@@ -66,6 +68,7 @@ impl ClusterConfig {
             max_clock_skew: Duration::from_millis(10),
             max_evaluation_time: Duration::from_millis(4),
             slow_read_delay: Duration::ZERO,
+            is_spool_volatile: false,
             has_cleartext_search: false,
             action_digest: None,
             planted_bug: None,

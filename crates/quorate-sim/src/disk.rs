@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use bytes::Bytes;
+use quorate_component::spool::{SpoolEvent, SpoolKey};
 use quorate_component::storage::{
     BlobName, DiskCondition, ReadError, ReadResult, RecordKey, StoredState, WriteError, WriteId,
 };
@@ -29,6 +30,8 @@ pub struct DiskImage {
     has_commits: bool,
     /// `None` is a file whose checksum does not match.
     pub blobs: BTreeMap<BlobName, Option<Bytes>>,
+    /// Backups include the spool, although they need not.
+    pub spool_files: BTreeMap<SpoolKey, Bytes>,
     /// By its first version, the store of each roster epoch after the first.
     pub later_stores: BTreeMap<u32, DiskImage>,
 }
@@ -39,6 +42,11 @@ impl DiskImage {
         (self.later_stores.values_mut()).for_each(|store| store.condition = DiskCondition::Damaged);
         self.condition = DiskCondition::Damaged;
         self
+    }
+
+    pub fn clear_spools(&mut self) {
+        self.spool_files.clear();
+        self.later_stores.values_mut().for_each(Self::clear_spools);
     }
 
     /// Returns the store of the epoch with the first version `store`, if it exists.
@@ -66,15 +74,28 @@ pub enum DiskOperation {
     WriteBlob(WriteId, BlobName, Bytes),
     ReadBlob(BlobName),
     DeleteBlob(BlobName),
+    WriteSpool(SpoolKey, Bytes),
+    ReadSpool(SpoolKey),
+    DeleteSpool(SpoolKey),
+}
+
+/// Operations with the same key complete in order.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum OrderingKey {
+    Records,
+    Blob(BlobName),
+    Spool(SpoolKey),
 }
 
 impl DiskOperation {
-    /// Operations with the same key complete in order. `None` is the record store.
-    fn get_ordering_key(&self) -> Option<BlobName> {
+    fn get_ordering_key(&self) -> OrderingKey {
         match *self {
-            Self::WriteRecords(..) | Self::MarkIntact => None,
+            Self::WriteRecords(..) | Self::MarkIntact => OrderingKey::Records,
             Self::WriteBlob(_, name, _) | Self::ReadBlob(name) | Self::DeleteBlob(name) => {
-                Some(name)
+                OrderingKey::Blob(name)
+            }
+            Self::WriteSpool(key, _) | Self::ReadSpool(key) | Self::DeleteSpool(key) => {
+                OrderingKey::Spool(key)
             }
         }
     }
@@ -136,6 +157,11 @@ impl Disk {
             incarnation,
             records: image.records.clone(),
             blobs: image.blobs.keys().copied().collect(),
+            spool_files: image
+                .spool_files
+                .iter()
+                .map(|(&key, data)| (key, data.len() as u64))
+                .collect(),
         }
     }
 
@@ -151,7 +177,7 @@ impl Disk {
         self.pending.retain(|_, (_, (_, other), _)| *other != store);
         self.image.later_stores.remove(&store);
         if store == 0 {
-            (self.image.records, self.image.blobs) = Default::default();
+            (self.image.records, self.image.blobs, self.image.spool_files) = Default::default();
             self.image.condition = DiskCondition::Damaged;
         }
     }
@@ -201,6 +227,10 @@ impl Disk {
                 PartyEvent::Read(name, self.read_blob(store, name)).into(),
             ));
         }
+        if let OrderingKey::Spool(_) = operation.get_ordering_key() {
+            let event = self.access_spool(store, operation)?;
+            return Some(ProcessEvent::Party(epoch, PartyEvent::Spool(event).into()));
+        }
         let write_id = operation
             .get_write_id()
             .filter(|_| !self.is_acknowledging_early());
@@ -226,8 +256,9 @@ impl Disk {
         }
     }
 
-    /// Makes about half of the blobs of the latest store unreadable, and perhaps some records.
+    /// Makes about half of the blobs of the latest store unreadable, and perhaps some records. Damages the spool too.
     pub fn corrupt_files(&mut self) {
+        self.damage_spool();
         let last_store = self.image.later_stores.keys().last().copied();
         let image = self.image.open_store(last_store.unwrap_or(0));
         for blob in image.blobs.values_mut() {
@@ -236,6 +267,40 @@ impl Disk {
         if self.random.random_bool(0.5) {
             image.records.retain(|_, _| self.random.random_bool(0.8));
             image.condition = DiskCondition::Damaged;
+        }
+    }
+
+    /// Gives each spool file of the latest store the content of another, truncates it or leaves it.
+    pub fn damage_spool(&mut self) {
+        let last_store = self.image.later_stores.keys().last().copied();
+        let files = &mut self.image.open_store(last_store.unwrap_or(0)).spool_files;
+        let contents = Vec::from_iter(files.values().cloned());
+        for (data, other) in files.values_mut().zip(contents.iter().cycle().skip(1)) {
+            match self.random.random_range(0..3) {
+                0 => *data = other.clone(),
+                1 => data.truncate(self.random.random_range(0..=data.len())),
+                _ => {}
+            }
+        }
+    }
+
+    fn access_spool(&mut self, store: u32, operation: DiskOperation) -> Option<SpoolEvent> {
+        let (is_full, is_failing) = (self.full_count > 0, self.error_count > 0);
+        let files = &mut self.image.open_store(store).spool_files;
+        match operation {
+            DiskOperation::WriteSpool(key, data) if !is_full && !is_failing => {
+                let size_bytes = data.len() as u64;
+                files.insert(key, data);
+                Some(SpoolEvent::Written(key, size_bytes))
+            }
+            DiskOperation::ReadSpool(key) if !is_failing && let Some(data) = files.get(&key) => {
+                Some(SpoolEvent::Read(key, data.clone()))
+            }
+            DiskOperation::WriteSpool(key, _) | DiskOperation::ReadSpool(key) => {
+                Some(SpoolEvent::Lost(key))
+            }
+            DiskOperation::DeleteSpool(key) => files.remove(&key).and(None),
+            _ => None,
         }
     }
 
@@ -282,7 +347,13 @@ impl Disk {
             DiskOperation::DeleteBlob(name) => {
                 image.blobs.remove(&name);
             }
-            DiskOperation::ReadBlob(_) => {}
+            // A crash tears a spool file, which is written in place.
+            DiskOperation::WriteSpool(key, data) => {
+                _ = image.spool_files.insert(key, data.slice(..data.len() / 2))
+            }
+            DiskOperation::ReadBlob(_)
+            | DiskOperation::ReadSpool(_)
+            | DiskOperation::DeleteSpool(_) => {}
         }
         Ok(())
     }

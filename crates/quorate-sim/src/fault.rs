@@ -90,6 +90,13 @@ impl Simulation {
         self.network.set_bandwidth(bandwidth_mbit);
     }
 
+    /// Swaps and truncates about two thirds of the spool files of `parties`, which may be running.
+    pub fn damage_spools(&mut self, parties: PartySet) {
+        for party in parties.iter() {
+            self.machines[party.to_index()].disk.damage_spool();
+        }
+    }
+
     /// Ends all clients at the time of `rollback`, and applies it.
     pub fn apply_rollback(&mut self, rollback: &Rollback) {
         self.run_for(rollback.delay);

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use quorate_component::spool::SpoolOperation;
 use quorate_protocol::action::Action;
 use quorate_protocol::host::{Chain, Host, HostAction, Role};
 use quorate_protocol::message::{Message, TaskOutput};
@@ -159,6 +160,9 @@ impl Simulation {
         machine.roles.clear();
         machine.deferred_events.clear();
         machine.disk.interrupt_operations();
+        if self.config.is_spool_volatile {
+            machine.disk.image.clear_spools();
+        }
         self.network
             .remove_endpoint(&mut self.queue, Endpoint::Party(party), is_silent);
     }
@@ -327,6 +331,18 @@ impl Simulation {
             Action::DeleteBlob(name) => {
                 self.observe_deletion(party, store.1, name);
                 self.access_disk(party, store, DiskOperation::DeleteBlob(name))
+            }
+            Action::Spool(operation) => {
+                let operation = match operation {
+                    SpoolOperation::Write(key, encode) => {
+                        let data = encode();
+                        self.search_cleartext("spool file", &data);
+                        DiskOperation::WriteSpool(key, data)
+                    }
+                    SpoolOperation::Read(key) => DiskOperation::ReadSpool(key),
+                    SpoolOperation::Delete(key) => DiskOperation::DeleteSpool(key),
+                };
+                self.access_disk(party, store, operation)
             }
             Action::MarkDiskIntact => self.access_disk(party, store, DiskOperation::MarkIntact),
             Action::Compute(task) => {

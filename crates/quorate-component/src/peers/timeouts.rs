@@ -166,6 +166,8 @@ pub const STALLED_EPOCH_TIMEOUTS: RangeInclusive<Duration> =
 pub const DEALING_REPEAT_INTERVAL: Duration = Duration::from_millis(500);
 /// See [`DEALING_REPEAT_INTERVAL`].
 pub const IDLE_REPEAT_INTERVAL: Duration = Duration::from_secs(5);
+/// The spool takes no file for this long after a failed write.
+pub const SPOOL_RETRY_DELAY: Duration = IDLE_REPEAT_INTERVAL;
 /// A dealer that is late for a claim has this long to deliver its other dealings of the job.
 pub const LATE_DEALING_TIMEOUT: Duration = Duration::from_secs(2);
 

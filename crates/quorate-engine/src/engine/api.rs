@@ -217,6 +217,8 @@ pub struct EngineStatistics {
     pub finished_job_count: u64,
     /// Preparations whose result this party has held since it started.
     pub prepared_job_count: u64,
+    /// Those of them that came from the spool.
+    pub loaded_preparation_count: u64,
     /// The size of the values that this party has learned since it started.
     pub opened_bytes: u64,
     /// The hops that those values took: one for each direct layer, and two for each coded one.
@@ -231,6 +233,8 @@ pub struct EngineStatistics {
     pub catch_up_sent_bytes: u64,
     /// The size of the dealt randomness that is ready and belongs to open jobs or unfinished stages.
     pub randomness_stock_bytes: usize,
+    /// The size of the spool's files.
+    pub spool_bytes: u64,
     /// The time that admitted jobs have waited for dealt randomness, summed over jobs.
     pub randomness_wait_ms: u64,
     /// Times that a due job discarded segments that were ready, since the party started.

@@ -13,6 +13,8 @@ pub struct EngineConfig {
     /// Memory for all open and running jobs: preparations, dealt randomness, checkpoints and stages.
     /// The first job in the order always runs.
     pub memory_budget_bytes: usize,
+    /// Disk space for the randomness of open jobs. With 0, only the jobs that fit the memory are prepared.
+    pub spool_budget_bytes: u64,
     /// Memory for received shares and retained opened values, across all jobs.
     pub buffer_budget_bytes: usize,
     /// Catch-up data that may be requested and not yet received, across all jobs.
@@ -38,6 +40,7 @@ impl Default for EngineConfig {
         Self {
             committee_size: None,
             memory_budget_bytes: 1024 * MIB,
+            spool_budget_bytes: 8 << 30,
             buffer_budget_bytes: 1024 * MIB,
             catch_up_window_bytes: 64 * MIB,
             coding_threshold_bytes: 1_700_000,

@@ -19,6 +19,8 @@ const OPEN_PREPARATION_PERCENT: usize = 44;
 /// Earlier jobs wait this long for the memory of a preparation. Jobs become due in another order than
 /// that of their deadlines, and those that are prepared then run first.
 const DISPLACEMENT_DELAY: Duration = Duration::from_secs(30);
+/// The limit for the spooled preparations that are loaded for lagging peers.
+const SERVED_PREPARATION_PERCENT: usize = PREPARATION_PERCENT - OPEN_PREPARATION_PERCENT;
 /// The stage that prepares an open job starts only while all stages stay within this limit.
 const BACKGROUND_PERCENT: usize = 20;
 /// Touching a new page costs more than deriving the masks in it, so only the first jobs keep theirs.
@@ -44,6 +46,8 @@ pub struct MemoryBudget {
     preparations: BTreeMap<JobDigest, Option<Timestamp>>,
     /// The size of those preparations, and of the input shares that were derived early.
     prepared_bytes: usize,
+    /// The size of the preparations that are also in the spool, and yield to all others.
+    idle_bytes: usize,
     /// The size of the segments of open jobs.
     open_pool_bytes: usize,
     /// The size of the decoded programs.
@@ -114,17 +118,20 @@ impl MemoryBudget {
 
     /// Selects the jobs that may have a preparation, from their sorted `demands` and its size. The
     /// first always may. `input_bytes` is the size of the input shares that were derived early.
+    /// Returns the memory that remains for idle preparations, which [`Self::set_idle_bytes`] must count again.
     pub(crate) fn admit_preparations(
         &mut self,
         now: Timestamp,
         demands: &[(JobPosition, usize)],
         input_bytes: usize,
-    ) {
+    ) -> usize {
         let previous = std::mem::take(&mut self.preparations);
         let get_fit_time = |position: JobPosition| previous.get(&position.job).copied().flatten();
         let started = (demands.iter()).filter(|demand| get_fit_time(demand.0).is_some());
         self.prepared_bytes = input_bytes + started.map(|(_, bytes)| bytes).sum::<usize>();
-        let upload_limit_bytes = self.update_upload_limit(now, self.prepared_bytes - input_bytes);
+        let idle_bytes = std::mem::take(&mut self.idle_bytes);
+        let upload_limit_bytes =
+            self.update_upload_limit(now, self.prepared_bytes - input_bytes + idle_bytes);
         let limit_bytes = self.get_share_bytes(PREPARATION_PERCENT);
         let (mut total_bytes, mut admitted_bytes) = (0, 0);
         for &(position, size_bytes) in demands {
@@ -159,6 +166,25 @@ impl MemoryBudget {
             self.prepared_bytes -= get_fit_time(position).map_or(0, |_| size_bytes);
             self.preparations.insert(position.job, fit_time);
         }
+        (self
+            .get_share_bytes(OPEN_PREPARATION_PERCENT)
+            .min(upload_limit_bytes))
+        .saturating_sub(admitted_bytes)
+        .min(self.budget_bytes.saturating_sub(self.get_used_bytes()))
+    }
+
+    /// Records that `job` has its preparation in memory, although it may have been idle.
+    pub(crate) fn record_preparation(&mut self, now: Timestamp, job: JobDigest) {
+        self.preparations.entry(job).or_insert(Some(now));
+    }
+
+    pub(crate) fn set_idle_bytes(&mut self, idle_bytes: usize) {
+        self.idle_bytes = idle_bytes;
+    }
+
+    /// Returns whether a further preparation may be loaded for a peer, beside those of `served_bytes`.
+    pub(crate) fn may_serve_preparation(&self, served_bytes: usize) -> bool {
+        served_bytes <= self.get_share_bytes(SERVED_PREPARATION_PERCENT)
     }
 
     /// Returns whether a preparation of `size_bytes` is admitted only as the first one.
@@ -224,6 +250,7 @@ impl MemoryBudget {
         let admission = &self.admission;
         self.program_bytes
             + self.prepared_bytes
+            + self.idle_bytes
             + self.open_pool_bytes
             + admission.held_bytes
             + admission.admitted_bytes
@@ -444,6 +471,17 @@ mod tests {
         assert_eq!(count_preparations(Duration::ZERO, 500), 2);
         assert_eq!(count_preparations(RESTART_DELAY / 2, 0), 2);
         assert_eq!(count_preparations(RESTART_DELAY, 0), 4);
+    }
+
+    #[test]
+    fn idle_preparations_yield_to_all_others() {
+        let mut budget = create_budget();
+        budget.set_idle_bytes(44);
+        let demands = [0, 1].map(|index| (JobPosition::from_index(index), 20));
+        assert_eq!(budget.admit_preparations(Timestamp(0), &demands, 0), 4);
+        assert_eq!(budget.get_used_bytes(), 40);
+        admit_stages(&mut budget, 0, [(0, 59, false)]);
+        assert_eq!(budget.admit_preparations(Timestamp(0), &demands, 0), 1);
     }
 
     #[test]

@@ -42,12 +42,13 @@ mod withheld;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use quorate_api::input_shares::InputShares;
 use quorate_circuit::stage::InputId;
 use quorate_component::storage::{BlobName, StoredState};
 use quorate_evaluation::dealing::SegmentId;
 use quorate_types::identity::Identity;
-use quorate_types::ids::{BankSet, Digest, JobDigest, PartySet, PlanDigest};
+use quorate_types::ids::{BankSet, Digest, JobDigest, PartyId, PartySet, PlanDigest};
 use quorate_types::roster::Roster;
 use quorate_types::time::Timestamp;
 
@@ -107,11 +108,11 @@ impl Engine {
         config: EngineConfig,
         mode: &'static ModeProperties,
         roster: Arc<Roster>,
-        identity: Arc<Identity>,
+        (party, identity): (PartyId, Arc<Identity>),
         stored: &StoredState,
     ) -> Self {
         Self {
-            resources: Resources::new(config, mode, roster, identity),
+            resources: Resources::new(config, mode, roster, (party, identity), &stored.spool_files),
             scheduler: Scheduler::default(),
             announcer: Announcer::default(),
             open_jobs: OpenJobs::default(),
@@ -127,6 +128,16 @@ impl Engine {
 
     /// Starts a job, or resumes it from the disk. A repeated call can only make the plan decided.
     pub fn start_job(&mut self, context: &mut Context, assignment: Assignment) {
+        self.start_job_from(context, assignment, None);
+    }
+
+    /// Like [`Self::start_job`]. A preparation takes its `spooled_result` instead of computing it.
+    fn start_job_from(
+        &mut self,
+        context: &mut Context,
+        assignment: Assignment,
+        spooled_result: Option<Bytes>,
+    ) {
         let plan = assignment.plan;
         if self.scheduler.get_job(plan).is_some() {
             return self.update_job(context, plan, |job, _| {
@@ -135,6 +146,9 @@ impl Engine {
             });
         }
         let mut job = Job::new(&mut self.resources.extend_context(context), assignment);
+        if let Some(data) = spooled_result {
+            job.restore_result(&mut self.resources.extend_context(context), data);
+        }
         if self.abandoned_plans.contains(&plan) {
             job.state.outcome = OutcomeAgreement::from_record();
         }
@@ -333,6 +347,7 @@ impl Engine {
             admitted_bytes: admission.admitted_bytes,
             budgeted_bytes: self.resources.memory.get_used_bytes(),
             buffered_bytes: self.resources.memory.get_buffered_bytes(),
+            spool_bytes: self.resources.spool.get_size_bytes(),
             randomness_stock_bytes: list_jobs()
                 .filter_map(|job| Some(job.mode.get_pool()?.get_sizes_bytes().0))
                 .chain([self.open_jobs.get_pool_bytes()])

@@ -2,11 +2,13 @@
 //!
 //! With PRSS, the work on the dealers' bundles that needs no input is a job of its own, with its own
 //! digest and labels. It has one attempt, so all parties that hold its result hold shares of one
-//! polynomial. It is never written to disk: a party that lacks it fetches it from a peer, or the
+//! polynomial. Only the spool stores it: a party that lacks it fetches it from a peer, or the
 //! parties compute it again. A packed preparation is such a job too.
 
 use std::sync::Arc;
 
+use bytes::Bytes;
+use quorate_component::spool::SpoolEvent;
 use quorate_types::continuity::ContinuityValue;
 use quorate_types::ids::{Attempt, JobDigest, PlanDigest};
 use quorate_types::time::Timestamp;
@@ -16,8 +18,10 @@ use super::{Assignment, Engine, PreparationGrant};
 use crate::decided_plan::DecidedPlan;
 use crate::engine::context::Context;
 use crate::preparation::{
-    AttemptState, Demand, PackedProgress, Preparation, PreparationId, Preparations, PreparedProgram,
+    AttemptState, Demand, PackedProgress, Preparation, PreparationId, Preparations,
+    PreparedProgram, ResultEncoder,
 };
+use crate::spool::{Spool, SpoolFile};
 
 impl Engine {
     /// Returns the digest of the preparation that the current attempt of `plan` uses.
@@ -27,18 +31,19 @@ impl Engine {
         (job.attempt == attempt && !job.assignment.is_preparation()).then_some(id.digest)
     }
 
-    /// Starts to compute `preparation`, whose digest and phase `assignment` has.
+    /// Starts to compute `preparation`, whose digest and phase `assignment` has, unless it has a `spooled_result`.
     pub fn start_preparation(
         &mut self,
         context: &mut Context,
         mut assignment: Assignment,
         preparation: Arc<Preparation>,
+        spooled_result: Option<Bytes>,
     ) {
         let digest = assignment.plan;
         if self.scheduler.get_job(digest).is_none() {
             // A register has decided the claim that the digest covers.
             assignment.decided_plan = Some(DecidedPlan::from_decided_digest(digest));
-            self.start_job(context, assignment);
+            self.start_job_from(context, assignment, spooled_result);
             let grant = PreparationGrant {
                 preparation,
                 is_bound: true,
@@ -68,24 +73,56 @@ impl Engine {
     }
 
     /// Sorts `demands`, and removes those that do not fit the memory budget. `input_bytes` is the size
-    /// of the input shares that were derived early.
+    /// of the input shares that were derived early. Idle `preparations` leave the memory that the others need.
     pub fn admit_preparations(
         &mut self,
         now: Timestamp,
+        preparations: &mut Preparations,
         demands: &mut Vec<Demand>,
         input_bytes: usize,
     ) {
-        // Only a job that a bank has accepted may exceed the limit, since every bank's policy may refuse it.
-        demands.retain(|demand| {
-            demand.has_inputs
-                || demand.position.priority.is_due()
-                || !(self.resources.memory).exceeds_preparation_limit(demand.program.size_bytes)
-        });
         demands.sort_by_key(|demand| demand.position);
         let sizes = (demands.iter()).map(|demand| (demand.position, demand.program.size_bytes));
         let memory = &mut self.resources.memory;
-        memory.admit_preparations(now, &Vec::from_iter(sizes), input_bytes);
+        preparations
+            .iter_active_jobs()
+            .for_each(|job| memory.record_preparation(now, job));
+        let idle_limit_bytes = memory.admit_preparations(now, &Vec::from_iter(sizes), input_bytes);
+        memory.set_idle_bytes(preparations.evict_idle_jobs(idle_limit_bytes));
         demands.retain(|demand| !memory.is_preparation_waiting(demand.position.job));
+    }
+
+    /// Returns whether preparations of `size_bytes` exceed their share of the memory budget.
+    pub fn exceeds_preparation_limit(&self, size_bytes: usize) -> bool {
+        self.resources.memory.exceeds_preparation_limit(size_bytes)
+    }
+
+    /// Returns whether a further preparation may be loaded for a peer, beside those of `served_bytes`.
+    pub fn may_serve_preparation(&self, served_bytes: usize) -> bool {
+        self.resources.memory.may_serve_preparation(served_bytes)
+    }
+
+    /// Returns the spool, which the engine shares with the preparations.
+    pub fn get_spool_mut(&mut self) -> &mut Spool {
+        &mut self.resources.spool
+    }
+
+    /// Applies the outcome of an operation on the spool. Returns a file that the preparations have read.
+    pub fn handle_spool_event(
+        &mut self,
+        context: &mut Context,
+        event: SpoolEvent,
+    ) -> Option<SpoolFile> {
+        self.resources.spool.handle_event(context.now, event)
+    }
+
+    /// Returns the certified result of the preparation `digest`, if this party has it.
+    pub fn get_prepared_result(&self, digest: PlanDigest) -> Option<ResultEncoder> {
+        let cache = self.scheduler.get_job(digest)?.state.commit.get_cache();
+        let result = cache
+            .filter(|cache| cache.snapshot.position.is_result)?
+            .clone();
+        Some(Arc::new(move || result.encode_for_peer(false)))
     }
 
     /// See [`super::memory::MemoryBudget::set_upload_heap_bytes`].
@@ -108,10 +145,19 @@ impl Engine {
         self.resources.config.memory_budget_bytes
     }
 
-    /// Returns the plans that may still read a preparation.
-    pub fn list_unshuffled_plans(&self, context: &Context) -> Vec<(PlanDigest, AttemptState)> {
+    /// Returns the plans that may still read a preparation, with the digests of their jobs.
+    pub fn list_unshuffled_plans(
+        &self,
+        context: &Context,
+    ) -> Vec<(PlanDigest, JobDigest, AttemptState)> {
         (self.scheduler.iter_active_jobs())
-            .filter_map(|(plan, job)| Some((plan, job.get_attempt_state(context)?)))
+            .filter_map(|(plan, job)| {
+                Some((
+                    plan,
+                    job.state.assignment.position.job,
+                    job.get_attempt_state(context)?,
+                ))
+            })
             .collect()
     }
 

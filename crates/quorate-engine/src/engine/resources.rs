@@ -4,11 +4,13 @@ use std::collections::{BTreeMap, VecDeque};
 use std::ops::{Deref, DerefMut};
 use std::sync::Arc;
 
+use quorate_api::pairwise_keys::PairwiseKeys;
 use quorate_component::peers::{LatencyMatrix, PeerHealth};
 use quorate_component::retry::RequestTable;
+use quorate_component::spool::SpoolKey;
 use quorate_math::SharingParameters;
 use quorate_types::identity::Identity;
-use quorate_types::ids::{PartySet, PlanDigest};
+use quorate_types::ids::{PartyId, PartySet, PlanDigest};
 use quorate_types::roster::Roster;
 
 use super::chunked::Downloads;
@@ -20,6 +22,7 @@ use super::trace::Traces;
 use super::wire_form::LinkLoad;
 use super::{EngineConfig, EngineEvent, EngineStatistics};
 use crate::engine::context::{Context, Sink};
+use crate::spool::Spool;
 
 /// The settings, budgets and measurements that belong to no single job.
 pub struct Resources {
@@ -33,6 +36,7 @@ pub struct Resources {
     pub health: PeerHealth,
     pub faults: FaultLocator,
     pub memory: MemoryBudget,
+    pub spool: Spool,
     pub catch_up: RequestTable<(PlanDigest, CatchUpItem)>,
     pub mask_recovery: RequestTable<(PlanDigest, MaskChunk)>,
     pub downloads: Downloads,
@@ -75,8 +79,10 @@ impl Resources {
         config: EngineConfig,
         mode: &'static ModeProperties,
         roster: Arc<Roster>,
-        identity: Arc<Identity>,
+        (party, identity): (PartyId, Arc<Identity>),
+        spool_files: &BTreeMap<SpoolKey, u64>,
     ) -> Self {
+        let keys = PairwiseKeys::new(&roster, &identity, party);
         let parameters = roster.get_parameters();
         let party_count = parameters.party_count;
         let committee_size = config.committee_size.unwrap_or(party_count);
@@ -89,6 +95,7 @@ impl Resources {
             health: PeerHealth::new(party_count),
             faults: FaultLocator::new(parameters),
             memory: MemoryBudget::new(&config),
+            spool: Spool::new(keys.into(), config.spool_budget_bytes, spool_files),
             catch_up: RequestTable::new(party_count, 1, window_bytes),
             mask_recovery: RequestTable::new(party_count, parameters.threshold + 1, window_bytes),
             downloads: Downloads::new(party_count),

@@ -51,6 +51,8 @@ pub enum SnapshotSource {
     /// The index of the slot.
     Disk(usize),
     Peer(PartyId),
+    /// The spool has the result of a preparation.
+    Spool,
 }
 
 /// Runs `run` off the event loop. The lowest `rank` runs first.

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use bytes::Bytes;
 use quorate_circuit::Program;
 use quorate_math::SharingParameters;
 use quorate_transfer::content::Urgency;
@@ -10,7 +11,7 @@ use quorate_types::ids::Digest;
 use quorate_types::time::Timestamp;
 
 use super::bundle::BundleScheme;
-use super::claim::{Claim, PreparationId};
+use super::claim::{Claim, GenerationId, PreparationId};
 use super::packed_stage::PackedProgress;
 use crate::job_order::{JobPosition, Priority, compute_size_delay};
 
@@ -87,6 +88,9 @@ pub struct AttemptState {
     pub is_restoring: bool,
 }
 
+/// Encodes the certified result of a preparation. It must run off the event loop.
+pub type ResultEncoder = Arc<dyn Fn() -> Bytes + Send + Sync>;
+
 /// One job that needs a preparation.
 pub struct Demand<'a> {
     /// What the job computes.
@@ -105,6 +109,10 @@ pub struct Demand<'a> {
     pub state: AttemptState,
     /// That of the stage of the claim, if it is packed.
     pub packed_progress: PackedProgress,
+    /// The result of the stage of the claim, once that is certified.
+    pub result: Option<ResultEncoder>,
+    /// The job's deadline, which orders its file in the spool.
+    pub deadline: Timestamp,
 }
 
 impl Demand<'_> {
@@ -116,8 +124,19 @@ impl Demand<'_> {
         }
     }
 
-    /// Returns the attempt that gets the next claim.
-    pub(super) fn find_next_attempt(&self) -> u32 {
+    /// Returns the unpacked generation of the attempt that gets the next claim.
+    pub(super) fn build_next_generation(&self) -> Option<GenerationId> {
+        Some(GenerationId {
+            job: self.position.job,
+            layout_digest: self.program.layout_digest,
+            attempt: self.find_next_attempt(),
+            key_epoch: self.key_epoch,
+            continuity: self.continuity?,
+            lane_count: 1,
+        })
+    }
+
+    fn find_next_attempt(&self) -> u32 {
         let first_attempt = self.state.attempt + u32::from(self.state.preparation.is_some());
         (self.claim).map_or(first_attempt, |claim| first_attempt.max(claim.attempt + 1))
     }

@@ -1,6 +1,9 @@
 //! Which party holds which bundles. It guides claims and fetches, and never affects safety.
+//!
+//! A generation is *complete* at a party that has all of its preparation, in memory or in the spool. The party then
+//! announces only a prefix of its digest, and its [`Holding`] only while a peer lacks something.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use quorate_api::content_id::ContentId;
 use quorate_component::peers::timeouts::{DEALING_REPEAT_INTERVAL, IDLE_REPEAT_INTERVAL};
@@ -14,6 +17,7 @@ use crate::preparation::context::Context;
 
 /// The most generations that are recorded for one peer.
 const MAX_GENERATION_COUNT: usize = 4096;
+const MAX_COMPLETE_COUNT: usize = 1 << 16;
 
 /// One party's part in one generation.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -30,8 +34,6 @@ pub(super) struct Holding {
     pub has_slow_dealers: bool,
     /// Whether it has lost its own claimed bundle, and is dealing it again.
     pub is_repeating_bundle: bool,
-    /// Whether the generation is packed, and it has the unpacked result.
-    pub has_packed_result: bool,
 }
 
 impl Holding {
@@ -46,13 +48,27 @@ impl Holding {
 pub struct Message {
     /// The monotonic time of the sender.
     pub sent_at: Timestamp,
-    /// Whether it replaces all earlier announcements.
-    is_complete: bool,
+    scope: Scope,
     /// `None` for a generation that the sender has left.
     holdings: Vec<(Digest, Option<Holding>)>,
+    /// Prefixes of generations, and whether each is complete at the sender.
+    completions: Vec<(u64, bool)>,
+}
+
+/// Which earlier announcements a message replaces.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+enum Scope {
+    Changes,
+    Holdings,
+    Everything,
 }
 
 impl Message {
+    pub(super) fn iter_held_generations(&self) -> impl Iterator<Item = Digest> {
+        (self.holdings.iter())
+            .filter_map(|(generation, holding)| holding.as_ref().map(|_| *generation))
+    }
+
     pub(super) fn send_to(mut self, context: &mut Context, receivers: PartySet) {
         self.sent_at = context.now;
         let mut holdings = self.holdings.iter().flat_map(|(_, holding)| holding);
@@ -85,7 +101,11 @@ pub(super) struct Holdings {
     party: PartyId,
     /// `None` for a party that has announced nothing yet.
     parties: Vec<Option<BTreeMap<Digest, Holding>>>,
+    /// By party, the prefixes of its complete generations.
+    completions: Vec<BTreeSet<u64>>,
+    unsent_completions: BTreeMap<u64, bool>,
     repeated_at: Timestamp,
+    completions_repeated_at: Timestamp,
 }
 
 impl Holdings {
@@ -94,19 +114,47 @@ impl Holdings {
             party,
             parties: vec![None; party_count],
             repeated_at: Timestamp::default(),
+            completions: vec![BTreeSet::new(); party_count],
+            unsent_completions: BTreeMap::new(),
+            completions_repeated_at: Timestamp::default(),
         }
     }
 
     pub(crate) fn handle_message(&mut self, sender: PartyId, message: Message) {
         let known = self.parties[sender.to_index()].get_or_insert_default();
-        if message.is_complete {
+        let completions = &mut self.completions[sender.to_index()];
+        if message.scope != Scope::Changes {
             known.clear();
+        }
+        if message.scope == Scope::Everything {
+            completions.clear();
+        }
+        for (prefix, is_complete) in message.completions {
+            match is_complete && completions.len() < MAX_COMPLETE_COUNT {
+                true => completions.insert(prefix),
+                false => completions.remove(&prefix),
+            };
         }
         for (generation, holding) in message.holdings {
             known.remove(&generation);
             if let Some(holding) = holding.filter(|_| known.len() < MAX_GENERATION_COUNT) {
                 known.insert(generation, holding);
             }
+        }
+    }
+
+    /// Records whether `generation` is complete at this party. [`Self::set_own`] announces that.
+    pub(super) fn set_complete(&mut self, generation: Digest, is_complete: bool) {
+        let (own, prefix) = (
+            &mut self.completions[self.party.to_index()],
+            generation.to_prefix(),
+        );
+        let has_changed = match is_complete {
+            true => own.insert(prefix),
+            false => own.remove(&prefix),
+        };
+        if has_changed {
+            self.unsent_completions.insert(prefix, is_complete);
         }
     }
 
@@ -124,28 +172,57 @@ impl Holdings {
             .map(|(generation, holding)| (*generation, Some(holding.clone())))
             .collect();
         changes.extend(previous.into_keys().map(|generation| (generation, None)));
-        let interval = match is_dealing {
-            true => DEALING_REPEAT_INTERVAL,
-            false => IDLE_REPEAT_INTERVAL,
-        };
-        if now - self.repeated_at >= scale_timeout(interval, self.parties.len()) {
-            self.repeated_at = now;
+        let completions = Vec::from_iter(std::mem::take(&mut self.unsent_completions));
+        let has_elapsed =
+            |time, interval| now - time >= scale_timeout(interval, self.parties.len());
+        if has_elapsed(self.completions_repeated_at, IDLE_REPEAT_INTERVAL) {
+            (self.repeated_at, self.completions_repeated_at) = (now, now);
             return Some(self.build_complete_message());
         }
-        (!changes.is_empty()).then_some(Message {
+        let (scope, holdings) =
+            match is_dealing && has_elapsed(self.repeated_at, DEALING_REPEAT_INTERVAL) {
+                true => {
+                    self.repeated_at = now;
+                    (Scope::Holdings, self.list_own_holdings())
+                }
+                false if changes.is_empty() && completions.is_empty() => return None,
+                false => (Scope::Changes, changes),
+            };
+        Some(Message {
             sent_at: now,
-            is_complete: false,
-            holdings: changes,
+            scope,
+            holdings,
+            completions,
         })
     }
 
     pub(crate) fn build_complete_message(&self) -> Message {
-        let own = self.parties[self.party.to_index()].iter().flatten();
+        let completions = self.completions[self.party.to_index()].iter();
         Message {
             sent_at: Timestamp::default(),
-            is_complete: true,
-            holdings: Vec::from_iter(own.map(|(id, holding)| (*id, Some(holding.clone())))),
+            scope: Scope::Everything,
+            holdings: self.list_own_holdings(),
+            completions: completions.map(|&prefix| (prefix, true)).collect(),
         }
+    }
+
+    fn list_own_holdings(&self) -> Vec<(Digest, Option<Holding>)> {
+        let own = self.parties[self.party.to_index()].iter().flatten();
+        own.map(|(id, holding)| (*id, Some(holding.clone())))
+            .collect()
+    }
+
+    /// Returns those of `parties` at which `generation` is complete.
+    pub(super) fn find_complete_parties(&self, parties: PartySet, generation: Digest) -> PartySet {
+        let is_complete =
+            |party: &PartyId| self.completions[party.to_index()].contains(&generation.to_prefix());
+        parties.iter().filter(is_complete).collect()
+    }
+
+    /// Returns whether one of `peers` takes part in `generation`, and lacks something of it.
+    pub(super) fn is_needed(&self, peers: PartySet, generation: Digest) -> bool {
+        let members = self.find_parties(peers, generation, |_| true);
+        self.find_complete_parties(members, generation) != members
     }
 
     pub(crate) fn get_holding(&self, party: PartyId, generation: Digest) -> Option<&Holding> {
@@ -169,7 +246,7 @@ impl Holdings {
         self.find_parties(parties, generation, |holding| !holding.is_optional)
     }
 
-    /// Returns those of `parties` that hold the bundle of `offer`.
+    /// Returns those of `parties` that announce the bundle of `offer` in their holdings, and so can send it.
     pub(crate) fn find_holders(
         &self,
         parties: PartySet,

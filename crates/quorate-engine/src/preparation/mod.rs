@@ -2,7 +2,7 @@
 //! sample and the mask that converts its totals to bits. `docs/preparation.md` describes the protocol.
 //!
 //! For each *generation*, a few parties deal a bundle, all parties fetch the bundles, and a register
-//! decides the [`Claim`] that names some of them. Bundles are held only in memory.
+//! decides the [`Claim`] that names some of them. A complete preparation of an open job goes to the spool.
 
 mod bundle;
 mod claim;
@@ -10,6 +10,7 @@ mod context;
 mod demand;
 mod generation;
 mod holdings;
+mod idle_jobs;
 mod packed_jobs;
 mod packed_stage;
 mod packing_policy;
@@ -17,7 +18,7 @@ mod packing_policy;
 mod spare_bundle_tests;
 mod spare_dealers;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -36,19 +37,22 @@ use self::bundle::BundleCodec;
 pub use self::bundle::{BundleScheme, DealtBundles, MaskedBundles};
 use self::claim::GenerationId;
 pub use self::claim::{Claim, Preparation, PreparationId};
-pub use self::demand::{AttemptState, Demand, PreparedProgram};
+pub use self::demand::{AttemptState, Demand, PreparedProgram, ResultEncoder};
 use self::generation::Generation;
 pub use self::generation::TaskOutput;
 pub use self::holdings::Message;
 use self::holdings::{Holding, Holdings};
+pub use self::idle_jobs::Activity;
+use self::idle_jobs::{IdleJob, SpooledJobs, build_spool_key};
 use self::packed_stage::PackedCodec;
 pub use self::packed_stage::PackedProgress;
 use self::packing_policy::FallbackTimer;
 use crate::dealer_timers::{ReplacementTimer, SlowDealerBackoff};
 use crate::job_order::Priority;
 use crate::preparation::context::Context;
+use crate::spool::Spool;
 
-/// Without an event, the demands are evaluated at this interval, unless all are open jobs that have their bundles.
+/// Without an event, the demands are evaluated at this interval, unless all are open jobs with complete preparations.
 const ADVANCE_INTERVAL: Duration = Duration::from_millis(100);
 /// An evaluation can send a message to every peer, so a large cluster pauses after it for what
 /// [`scale_timeout`] adds to this time.
@@ -94,9 +98,14 @@ pub struct Preparations {
     keys: Arc<PairwiseKeys>,
     entropy: Entropy,
     packed_lane_count: Option<usize>,
-    /// The jobs that fit the budget.
+    /// The jobs that fit the budget and are not idle.
     jobs: BTreeMap<JobDigest, JobState>,
     generations: BTreeMap<Digest, Generation>,
+    idle_jobs: BTreeMap<JobDigest, IdleJob>,
+    idle_bytes: usize,
+    spooled: SpooledJobs,
+    /// The spooled jobs that a peer has asked for.
+    needed_jobs: BTreeSet<JobDigest>,
     holdings: Holdings,
     next_advance_at: Timestamp,
     /// The end of the pause after the last evaluation.
@@ -124,6 +133,10 @@ impl Preparations {
             identity,
             jobs: BTreeMap::new(),
             generations: BTreeMap::new(),
+            idle_jobs: BTreeMap::new(),
+            idle_bytes: 0,
+            spooled: SpooledJobs::default(),
+            needed_jobs: BTreeSet::new(),
             next_advance_at: Timestamp::default(),
             events: VecDeque::new(),
         }
@@ -139,7 +152,8 @@ impl Preparations {
 
     /// Returns the usable preparation of the job with the digest `job`.
     pub fn get_preparation(&self, job: JobDigest) -> Option<&Arc<Preparation>> {
-        self.jobs.get(&job)?.preparation.as_ref()
+        let idle = || self.idle_jobs.get(&job).map(|idle| &idle.state);
+        self.jobs.get(&job).or_else(idle)?.preparation.as_ref()
     }
 
     /// Returns the next event.
@@ -168,7 +182,9 @@ impl Preparations {
 
     /// Applies a peer's announcement.
     pub fn handle_message(&mut self, peer: PartyId, message: Message) {
+        let generations = Vec::from_iter(message.iter_held_generations());
         self.holdings.handle_message(peer, message);
+        self.report_needed_jobs(peer, generations);
         self.mark_changed();
     }
 
@@ -194,24 +210,23 @@ impl Preparations {
     pub fn handle_computed(
         &mut self,
         context: &mut Context,
-        content: &mut Content,
+        stores: (&mut Content, &mut Spool),
         output: TaskOutput,
     ) {
         if let Some(generation) = self.generations.get_mut(&output.generation) {
             if output.is_awaited() {
                 self.paused_until = Timestamp::default();
             }
-            generation.handle_computed(context, content, output);
+            generation.handle_computed(context, stores, output);
             self.mark_changed();
         }
     }
 
-    /// Works on `demands`, in their order, and frees everything else.
+    /// Works on `demands`, in their order, and frees everything else that is not idle.
     pub fn advance_jobs(
         &mut self,
         context: &mut Context,
-        content: &mut Content,
-
+        (content, spool): (&mut Content, &mut Spool),
         demands: &[Demand],
     ) {
         self.next_advance_at = context.now + ADVANCE_INTERVAL;
@@ -221,6 +236,7 @@ impl Preparations {
         let mut pass = Pass {
             context,
             content,
+            spool,
             unused_generations: std::mem::take(&mut self.generations),
             unclaimed_bytes: 0,
         };
@@ -232,40 +248,51 @@ impl Preparations {
         for (digest, mut job) in previous_jobs {
             self.publish_preparation(digest, &mut job, None);
         }
-        for mut generation in pass.unused_generations.into_values() {
+        for (binding, mut generation) in pass.unused_generations {
             generation.drop_bundles(context, content, |_| true);
+            self.update_completion(binding);
         }
-        let generations = self.generations.iter();
-        let holdings = generations.map(|(id, generation)| (*id, generation.build_holding()));
+        for binding in Vec::from_iter(self.generations.keys().copied()) {
+            self.update_completion(binding);
+        }
+
+        let is_announced = |&(&binding, generation): &(&Digest, &Generation)| {
+            !generation.is_loading()
+                && (generation.completed_at.is_none()
+                    || self.holdings.is_needed(context.responsive_peers, binding))
+        };
+        let generations = self.generations.iter().filter(is_announced);
+        let holdings = generations
+            .map(|(id, generation)| (*id, generation.build_holding()))
+            .collect();
         // The others form a claim without a standby, whose link may be slow.
         let is_dealing = !self.generations.values().all(Generation::is_claimed)
             && !context.peer_view.standbys.contains(context.party);
         let is_settled = |demand: &Demand| {
             !demand.position.priority.is_due()
-                && (self.get_preparation(demand.position.job))
-                    .is_some_and(|known| known.inputs.is_some())
+                && self.get_preparation(demand.position.job).is_some()
         };
-        if !is_dealing && !demands.is_empty() && demands.iter().all(is_settled) {
+        if !demands.is_empty()
+            && demands.iter().all(is_settled)
+            && self
+                .generations
+                .values()
+                .all(|generation| generation.completed_at.is_some())
+        {
             self.next_advance_at = context.now + DEALING_REPEAT_INTERVAL;
         }
-        if let Some(message) = (self.holdings).set_own(context.now, holdings.collect(), is_dealing)
-        {
+        if let Some(message) = (self.holdings).set_own(context.now, holdings, is_dealing) {
             let peers = context.peers;
             message.send_to(context, peers);
         }
     }
 
     fn advance_job(&mut self, pass: &mut Pass, demand: &Demand, job: &mut JobState) {
-        let Some(continuity) = demand.continuity else {
+        let Some(next) = demand.build_next_generation() else {
             return self.publish_preparation(demand.position.job, job, None);
         };
         let has_private_blobs = self.scheme.has_private_blobs();
-        let usable = (demand.claim)
-            .filter(|claim| claim.generation.continuity == continuity)
-            .filter(|claim| claim.generation.key_epoch == demand.key_epoch)
-            .filter(|claim| claim.generation.layout_digest == demand.program.layout_digest)
-            .map(|claim| (claim, claim.compute_id(has_private_blobs)))
-            .filter(|(_, id)| !job.rejected.contains(id));
+        let usable = self.find_usable_claim(demand, &job.rejected);
         let preparation = usable.map(|(claim, id)| self.complete_claim(pass, demand, claim, id));
         self.publish_preparation(demand.position.job, job, preparation);
         if let Some((claim, _)) = usable.filter(|_| has_private_blobs) {
@@ -279,14 +306,6 @@ impl Preparations {
         };
         job.lane_count = demand.claim.map(|claim| claim.generation.lane_count);
 
-        let next = GenerationId {
-            job: demand.position.job,
-            layout_digest: demand.program.layout_digest,
-            attempt: demand.find_next_attempt(),
-            key_epoch: demand.key_epoch,
-            continuity,
-            lane_count: 1,
-        };
         let usable = usable.filter(|&(claim, id)| {
             let is_reusable = claim.attempt >= demand.state.first_reusable_attempt
                 && next.attempt == demand.state.attempt;
@@ -332,6 +351,20 @@ impl Preparations {
         }
     }
 
+    /// Returns the latest claim of `demand` and its ID, if its bundles fit the job and are not `rejected`.
+    fn find_usable_claim<'a>(
+        &self,
+        demand: &Demand<'a>,
+        rejected: &[PreparationId],
+    ) -> Option<(&'a Claim, PreparationId)> {
+        (demand.claim)
+            .filter(|claim| Some(claim.generation.continuity) == demand.continuity)
+            .filter(|claim| claim.generation.key_epoch == demand.key_epoch)
+            .filter(|claim| claim.generation.layout_digest == demand.program.layout_digest)
+            .map(|claim| (claim, claim.compute_id(self.scheme.has_private_blobs())))
+            .filter(|(_, id)| !rejected.contains(id))
+    }
+
     fn complete_claim(
         &mut self,
         pass: &mut Pass,
@@ -346,6 +379,13 @@ impl Preparations {
             true => Priority::SPARE,
             false => demand.position.priority,
         };
+        let key = build_spool_key(demand.position.job, id);
+        generation.update_load(
+            pass.context,
+            (pass.content, pass.spool),
+            key,
+            (&claim.offers, id.dealers),
+        );
         generation.complete_claim(
             pass.context,
             pass.content,
@@ -363,6 +403,14 @@ impl Preparations {
             generation.collect_inputs(id.dealers),
             generation.get_packed_shares(),
         );
+        if let Some(inputs) = &inputs {
+            generation.finish_generation(
+                pass.context.now,
+                (pass.content, pass.spool),
+                (key, demand),
+                inputs,
+            );
+        }
         self.generations.insert(binding, generation);
         Preparation {
             attempt: claim.attempt,
@@ -492,9 +540,10 @@ impl Preparations {
         let responsive = context.get_responsive_parties();
         let binding = claim.generation.compute_digest();
         let mut users = responsive - self.holdings.find_delayed_parties(responsive, binding);
+        let assumed_holders = self.holdings.find_complete_parties(responsive, binding)
+            | self.holdings.find_unknown(context.responsive_peers);
         for offer in &claim.offers {
-            let holders = self.holdings.find_holders(responsive, binding, offer)
-                | self.holdings.find_unknown(context.responsive_peers);
+            let holders = self.holdings.find_holders(responsive, binding, offer) | assumed_holders;
             // With PRSS, one of so many holders is in every quorum, so no slow link is waited for.
             let has_source = match self.scheme.has_private_blobs() {
                 true => match self.holdings.get_holding(offer.dealer, binding) {
@@ -545,6 +594,7 @@ impl Preparations {
 struct Pass<'a, 'b> {
     context: &'a mut Context<'b>,
     content: &'a mut Content,
+    spool: &'a mut Spool,
 
     /// The generations that no job has asked for so far.
     unused_generations: BTreeMap<Digest, Generation>,
@@ -565,6 +615,7 @@ mod tests {
 
     use super::*;
     use crate::job_order::JobPosition;
+    use crate::spool::tests::create_spool;
 
     /// Any message or task output of the preparations or the content store.
     pub(super) struct Envelope;
@@ -624,6 +675,8 @@ mod tests {
             claim: None,
             has_inputs: false,
             packed_progress: PackedProgress::default(),
+            result: None,
+            deadline: context.now,
             state: AttemptState {
                 is_restoring,
                 ..Default::default()
@@ -631,7 +684,7 @@ mod tests {
         }];
         context.peer_view.healthy_parties = PartySet::from_iter([context.party]);
         for _ in 0..2 {
-            preparations.advance_jobs(context, content, &demands);
+            preparations.advance_jobs(context, (content, &mut create_spool(0, 0)), &demands);
         }
         // No peer holds a bundle, so no claim is proposed.
         assert!(preparations.poll_event().is_none());

@@ -14,7 +14,8 @@ impl Preparations {
     /// Returns the lanes of the preparation that the job with the digest `job` probably starts from, which determine the
     /// size of its conversion. They are unknown while a packed generation may still get the claim or fall back.
     pub fn predict_lane_count(&self, job: JobDigest, program: &PreparedProgram) -> Option<usize> {
-        let known = self.jobs.get(&job).and_then(|job| job.lane_count);
+        let known = (self.jobs.get(&job).and_then(|job| job.lane_count))
+            .or(self.spooled.get_lane_count(job));
         known.or(self.find_packed_parameters(program).is_none().then_some(1))
     }
 
@@ -31,8 +32,14 @@ impl Preparations {
         let finished = (demand.claim)
             .and_then(|claim| self.generations.get(&claim.generation.compute_digest()))
             .filter(|generation| generation.has_packed_result());
-        let keeps_blobs = finished.is_none_or(|generation| generation.keeps_own_blobs());
-        estimate_packed_bytes(mask_length, lane_count, finished.is_some(), keeps_blobs)
+        let is_spooled = self.spooled.get_lane_count(demand.position.job).is_some();
+        let keeps_blobs = finished.map_or(!is_spooled, |generation| generation.keeps_own_blobs());
+        estimate_packed_bytes(
+            mask_length,
+            lane_count,
+            finished.is_some() || is_spooled,
+            keeps_blobs,
+        )
     }
 
     fn find_packed_parameters(&self, program: &PreparedProgram) -> Option<SharingParameters> {
@@ -143,13 +150,11 @@ impl Preparations {
     pub(super) fn needs_packed_quorum(&self, context: &Context, claim: &Claim) -> bool {
         claim.generation.lane_count > 1 && {
             let binding = claim.generation.compute_digest();
-            let holders =
-                (self.holdings).find_parties(context.responsive_peers, binding, |holding| {
-                    holding.has_packed_result
-                });
+            let holders = (self.holdings).find_complete_parties(context.responsive_peers, binding);
             holders.len() <= self.roster.get_parameters().threshold
-                && !(self.generations.get(&binding))
-                    .is_some_and(|generation| generation.has_packed_result())
+                && !(self.generations.get(&binding)).is_some_and(|generation| {
+                    generation.has_packed_result() || generation.is_loading()
+                })
         }
     }
 
@@ -169,6 +174,8 @@ impl Preparations {
             .fold(context.get_responsive_parties(), |parties, offer| {
                 self.holdings.find_holders(parties, binding, offer)
             });
+        let holders =
+            holders | (self.holdings).find_complete_parties(context.responsive_peers, binding);
         let is_lagging = holders.len() < quorum_size
             || matches!(demand.packed_progress, PackedProgress::Lagging);
         let is_due = demand.position.priority.is_due();
@@ -187,13 +194,14 @@ mod tests {
     use quorate_circuit::report::{ReportParameters, TopKAlgorithm};
     use quorate_transfer::content::Content;
     use quorate_types::continuity::ContinuityValue;
-    use quorate_types::ids::{Digest, PartyId};
+    use quorate_types::ids::Digest;
     use quorate_types::time::Timestamp;
 
     use super::*;
     use crate::job_order::JobPosition;
     use crate::preparation::DealtBundles;
     use crate::preparation::tests::{create_context, create_preparations};
+    use crate::spool::tests::create_spool;
 
     const PARTY_COUNT: usize = 22;
 
@@ -224,8 +232,10 @@ mod tests {
                 has_inputs,
                 state: Default::default(),
                 packed_progress: PackedProgress::default(),
+                result: None,
+                deadline: Timestamp(9),
             });
-            preparations.advance_jobs(context, content, &demands);
+            preparations.advance_jobs(context, (content, &mut create_spool(0, 0)), &demands);
             context.now = context.now + Duration::from_secs(1);
         }
         jobs.map(|job| preparations.predict_lane_count(job, &program) == Some(1))

@@ -110,6 +110,7 @@ pub(super) enum PackedState {
     Computing,
     /// The engine evaluates the stage.
     Running(Arc<PackedShares>, Arc<UnpackingShares>),
+    /// The inputs of the due job. Every generation from the spool has this state, packed or not.
     Finished(DealerInputs),
 }
 

@@ -11,6 +11,7 @@ use super::claim::Offer;
 use super::tests::{create_context, create_preparations};
 use super::*;
 use crate::job_order::JobPosition;
+use crate::spool::tests::create_spool;
 
 /// Returns the dealers whose bundles are requested. Party 1 is the only needed one, and party 2 a spare one.
 fn list_requested_dealers(priority: Priority, standby: Option<u8>) -> Vec<u8> {
@@ -58,10 +59,12 @@ fn list_requested_dealers(priority: Priority, standby: Option<u8>) -> Vec<u8> {
         claim: None,
         has_inputs: false,
         packed_progress: PackedProgress::default(),
+        result: None,
+        deadline: Timestamp(1),
         state: AttemptState::default(),
     };
     context.peer_view.healthy_parties = PartySet::from_iter([PartyId(1)]);
-    preparations.advance_jobs(context, content, &[demand]);
+    preparations.advance_jobs(context, (content, &mut create_spool(0, 0)), &[demand]);
     // The announcement of the holdings goes to all peers, and a request to one.
     let actions = std::iter::from_fn(|| context.outbox.poll_action());
     Vec::from_iter(actions.filter_map(|action| match action {

@@ -179,6 +179,11 @@ pub(super) fn register_gauges(registry: &mut Registry, party: &PartyStatistics) 
             "Dealt randomness that is ready for open jobs and unfinished stages",
             engine.randomness_stock_bytes as f64,
         ),
+        (
+            "spool_bytes",
+            "Prepared randomness on disk",
+            engine.spool_bytes as f64,
+        ),
     ] {
         registry.register(name, help, ConstGauge::new(value));
     }

@@ -45,8 +45,15 @@ impl StorageConfig {
         let mut config = self.clone();
         if epoch_version > 0 {
             (config.data_directory).extend([EPOCHS_DIRECTORY_NAME, &epoch_version.to_string()]);
+            config.spool_directory =
+                Some(self.get_spool_directory().join(epoch_version.to_string()));
         }
         config
+    }
+
+    pub(super) fn get_spool_directory(&self) -> PathBuf {
+        (self.spool_directory.clone())
+            .unwrap_or_else(|| self.data_directory.with_added_extension("spool"))
     }
 
     /// Returns the path of the record log of the epoch that starts at `epoch_version`.

@@ -121,6 +121,7 @@ impl PartyStores {
         if let Some(lock) = ignore_missing(File::open(directory)).with_path(directory)? {
             files::lock_file(&lock, directory)?;
             erase_directory(directory, owner)?;
+            super::spool_files::erase_directory(&config);
         }
         if slots.iter().any(|slot| slot.store == owner.store) {
             let clear_region = |file: File| {

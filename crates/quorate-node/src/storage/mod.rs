@@ -17,6 +17,7 @@ mod owner;
 mod record_log;
 mod record_store;
 mod record_writer;
+mod spool_files;
 mod state_file;
 mod state_slots;
 mod sync_pool;
@@ -39,6 +40,7 @@ pub(crate) use files::{lock_file, write_durably};
 pub use health::DiskHealth;
 pub(crate) use health::OPERATION_TIMEOUT;
 pub use owner::StoreOwner;
+use quorate_component::spool::{SpoolEvent, SpoolOperation};
 use quorate_component::storage::{
     ACCEPTED_LOSS_KEY, BOOTSTRAP_KEY, BlobName, COPIED_STATE_KEY, DiskCondition, FORCED_SEAL_KEY,
     ReadResult, RecordKey, StoredState, UNCHECKED_FILES_KEY, UNSYNCED_COPY_KEY, WriteError,
@@ -48,6 +50,7 @@ pub use record_log::read_records;
 use record_store::RecordStore;
 use record_writer::{RecordCommand, RecordWriter};
 use serde::{Deserialize, Serialize};
+use spool_files::SpoolFiles;
 
 /// The version of the record log and of the state file. It stands for all data of a party, so it must
 /// rise whenever an earlier release would misread a record or a blob, and thus delete it as unused.
@@ -62,6 +65,8 @@ pub struct StorageConfig {
     /// Holds the incarnation and the write counter of each live epoch. It must not be part of a backup of
     /// `data_directory`.
     pub state_file: PathBuf,
+    /// Holds prepared randomness, which needs no backup. The default is `data_directory` with the extension `.spool`.
+    pub spool_directory: Option<PathBuf>,
     /// A blob is refused if it would leave less free space than this, so that records still fit.
     pub reserve_bytes: u64,
     /// A blob is refused if it would take the size of all blobs above this.
@@ -73,6 +78,7 @@ impl Default for StorageConfig {
         Self {
             data_directory: "data".into(),
             state_file: "party.state".into(),
+            spool_directory: None,
             reserve_bytes: 64 << 20,
             quota_bytes: None,
         }
@@ -99,6 +105,8 @@ pub enum StorageEvent {
     Written(WriteId, Result<(), WriteError>),
     /// A read has ended.
     Read(BlobName, ReadResult),
+    /// The outcome of an operation on the spool.
+    Spool(SpoolEvent),
 }
 
 /// Counters since the start of the process.
@@ -133,6 +141,7 @@ type RecordChanges = Vec<(RecordKey, Option<Bytes>)>;
 pub struct Storage {
     records: RecordWriter,
     blobs: Arc<BlobQueue>,
+    spool: SpoolFiles,
     statistics: Arc<StorageStatistics>,
     _directory_lock: File,
     _stores: PartyStores,
@@ -172,7 +181,11 @@ impl Storage {
             BlobFiles::open_directory(config, owner.is_dealt, Arc::clone(&statistics))?;
         stored.blobs = blob_names;
         record_store.compare_stamp(&listing, &mut stored);
+        let (spool, spool_files) =
+            SpoolFiles::open_directory(config, Arc::clone(&sink)).with_path(directory)?;
+        stored.spool_files = spool_files;
         let storage = Self {
+            spool,
             records: RecordWriter::start_thread(
                 record_store,
                 Arc::clone(&statistics),
@@ -260,6 +273,11 @@ impl Storage {
         self.blobs.submit_deletion(name);
     }
 
+    /// Reads, writes or deletes a spool file.
+    pub fn access_spool(&self, operation: SpoolOperation) {
+        self.spool.submit_operation(operation);
+    }
+
     /// Returns whether a deleted snapshot may still be on the disk, for the backups that are in progress.
     pub fn has_deferred_snapshots(&self) -> bool {
         (self.statistics.pending_snapshot_deletion_count).load(Ordering::SeqCst) > 0
@@ -269,6 +287,7 @@ impl Storage {
     pub fn probe_disk(&self) {
         if self.statistics.health.schedule_probe() {
             self.blobs.start_probe();
+            self.spool.start_probe();
         }
     }
 

@@ -140,6 +140,7 @@ impl RecordStore {
             && (slots.iter())
                 .all(|slot| slot.store == owner.store && slot.state.position <= state.position);
         let stored = StoredState {
+            spool_files: Default::default(),
             is_new: if is_latest { is_new } else { is_unwritten },
             condition: if state.is_damaged {
                 DiskCondition::Damaged

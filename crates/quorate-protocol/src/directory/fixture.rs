@@ -107,7 +107,7 @@ pub(crate) fn create_resources(context: &mut Context) -> Resources {
             EngineConfig::default(),
             &quorate_engine::engine::PRSS_PROPERTIES,
             roster,
-            identity,
+            (quorate_types::ids::PartyId(0), identity),
             &stored,
         ),
     }

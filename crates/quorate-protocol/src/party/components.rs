@@ -160,7 +160,13 @@ impl Components {
             },
             sums: InputSums::new(config.engine.memory_budget_bytes),
             preparations,
-            engine: Engine::new(config.engine, mode.properties, roster(), identity(), stored),
+            engine: Engine::new(
+                config.engine,
+                mode.properties,
+                roster(),
+                (party, identity()),
+                stored,
+            ),
             results: Results::new(pairwise_keys, config.roster.get_epoch(), stored),
             outcomes: Outcomes::new(party, identity()),
         };
@@ -382,9 +388,11 @@ impl Components {
         match output {
             TaskOutput::Engine(output) => return engine.handle_computed(context, output),
             TaskOutput::Content(output) => content.handle_computed(context, *output),
-            TaskOutput::Preparation(output) => {
-                (resources.preparations).handle_computed(context, content, *output)
-            }
+            TaskOutput::Preparation(output) => (resources.preparations).handle_computed(
+                context,
+                (content, engine.get_spool_mut()),
+                *output,
+            ),
             TaskOutput::Results(output) => resources.results.handle_computed(context, *output),
             TaskOutput::Resharing(output) => self.handle_resharing_output(context, *output),
             TaskOutput::Lists(lists) => resources.directory.install_list_change(*lists),

@@ -2,6 +2,7 @@
 
 use quorate_api::request::Request;
 use quorate_api::trace::Usage;
+use quorate_component::spool::SpoolEvent;
 use quorate_component::storage::{BlobName, ReadResult, WriteError, WriteId};
 use quorate_types::ids::{ClientId, PartyId};
 use quorate_types::time::Timestamp;
@@ -24,6 +25,8 @@ pub enum PartyEvent {
     Written(WriteId, Result<(), WriteError>),
     /// See [`Party::handle_read`].
     Read(BlobName, ReadResult),
+    /// See [`Party::handle_spool_event`].
+    Spool(SpoolEvent),
     /// See [`Party::handle_computed`].
     Computed(TaskOutput),
     /// Whether the disk may still have snapshots that the party has deleted. A backup that copies them needs their keys.
@@ -44,6 +47,7 @@ impl Party {
             PartyEvent::ClientClosed(client) => self.handle_client_closed(now, client),
             PartyEvent::Written(id, outcome) => self.handle_written(now, id, outcome),
             PartyEvent::Read(name, result) => self.handle_read(now, name, result),
+            PartyEvent::Spool(event) => self.handle_spool_event(now, event),
             PartyEvent::Computed(output) => self.handle_computed(now, output),
             PartyEvent::Usage(usage) => {
                 let time = self.clocks.get_wall_clock().offset.to_wall_time(now);

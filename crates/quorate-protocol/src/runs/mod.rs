@@ -10,6 +10,7 @@ mod lost_programs;
 mod outcomes;
 mod plan_program;
 mod preparation;
+mod preparation_queue;
 mod randomness;
 mod repair;
 mod resources;
@@ -32,6 +33,7 @@ use quorate_types::time::Timestamp;
 use self::backlog::Backlog;
 pub(crate) use self::inherited::RunProgress;
 pub(crate) use self::outcomes::{FailureQuery, FailureVote, Outcomes};
+use self::preparation_queue::PreparationQueue;
 pub(crate) use self::randomness::Randomness;
 pub(crate) use self::repair::LostInputs;
 use self::repair::RepairOrder;
@@ -56,6 +58,7 @@ pub(crate) struct Runs {
     /// The jobs that have not ended and that `backlog` does not defer.
     active_jobs: BTreeSet<JobId>,
     backlog: Backlog,
+    preparation_queue: PreparationQueue,
     randomness: Randomness,
     repair_order: RepairOrder,
     pub(crate) migration: Migration,
@@ -89,6 +92,7 @@ impl Runs {
             backlog: Backlog::new(parameters.party_count),
             randomness,
             repair_order: RepairOrder::default(),
+            preparation_queue: PreparationQueue::default(),
             migration: Migration::default(),
             recomputed_plans: BTreeSet::new(),
             incarnation_digest: None,
@@ -203,6 +207,7 @@ impl Runs {
 
     /// Lets the engine work on the job unless it is deferred, and updates the active jobs.
     fn activate_job(&mut self, context: &mut Context, resources: &mut Resources, id: &JobId) {
+        self.preparation_queue.mark_changed(id);
         let is_foreign = self.advance_foreign_job(context, resources, id);
         if !is_foreign {
             self.review_failure(context, resources, id);

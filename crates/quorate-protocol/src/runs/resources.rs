@@ -3,6 +3,7 @@
 use quorate_api::job_id::JobId;
 use quorate_api::names::get_bank_names;
 use quorate_api::plan::{BundleId, InputRecord};
+use quorate_component::spool::SpoolEvent;
 use quorate_engine::decided_plan::Certainty;
 use quorate_engine::engine::{Engine, RunState, RunStatus};
 use quorate_engine::preparation::Preparations;
@@ -57,6 +58,13 @@ impl Resources {
         value: &impl Serialize,
     ) {
         (self.directory).propose_value(context, &mut self.content, register, value);
+    }
+
+    pub(crate) fn handle_spool_event(&mut self, context: &mut Context, event: SpoolEvent) {
+        self.preparations.mark_changed();
+        if let Some(file) = self.engine.handle_spool_event(context, event) {
+            self.preparations.handle_spool_file(context, file);
+        }
     }
 
     /// Returns whether this party has the committed result of `plan`, as a snapshot or as shares.

@@ -40,6 +40,7 @@ mod seal_conditions;
 mod seeds;
 mod shared_cores;
 mod slow_uplink;
+mod spool;
 mod stage_snapshots;
 mod status;
 mod stopped_dealers;

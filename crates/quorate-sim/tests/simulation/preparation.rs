@@ -238,7 +238,10 @@ fn jobs_are_prepared_although_dealers_die_or_are_restored() -> TestResult {
 #[ignore = "second tier"]
 fn only_the_earliest_deadline_is_prepared_if_the_budget_holds_one_preparation() -> TestResult {
     let mut config = build_config();
-    config.engine.memory_budget_bytes = 1;
+    (
+        config.engine.memory_budget_bytes,
+        config.engine.spool_budget_bytes,
+    ) = (1, 0);
     let mut simulation = start_cluster(config, 9)?;
     let earlier_job = JobScript {
         delay: LATE_DELAY / 2,

@@ -65,7 +65,7 @@ fn a_job_releases_one_result_after_a_rollback_of_all_machines() {
     }
 }
 
-fn count_consuming_plans(history: &History) -> usize {
+pub fn count_consuming_plans(history: &History) -> usize {
     let plans = history.events.iter().filter_map(|event| match event.kind {
         EventKind::PreparationUsed { plan, .. } => Some(plan),
         _ => None,

@@ -12,6 +12,11 @@ impl Content {
         self.volatile_blobs.insert(digest, data);
     }
 
+    /// Returns the volatile blob `digest`, if it is held.
+    pub fn get_volatile_blob(&self, digest: Digest) -> Option<&Bytes> {
+        self.volatile_blobs.get(&digest)
+    }
+
     /// Fetches a blob that is not held from `sources`, emits [`super::Event::Loaded`], and holds it.
     /// A repeated call replaces the sources, and can raise the urgency.
     pub fn fetch_volatile_blob(

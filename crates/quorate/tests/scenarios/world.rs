@@ -8,6 +8,7 @@ use bytes::Bytes;
 use quorate_api::request::{Request, RequestBody, Response};
 use quorate_client::{Channel, ChannelEvent, Environment};
 use quorate_component::action::LONG_TASK_PRIORITY;
+use quorate_component::spool::{SpoolEvent, SpoolOperation};
 use quorate_component::storage::{BlobName, DiskCondition, ReadError, StoredState, WriteError};
 use quorate_protocol::action::{Action, Task};
 use quorate_protocol::message::Message;
@@ -227,6 +228,11 @@ impl World {
                     )
                 }
                 Action::DeleteBlob(name) => drop(node.blobs.remove(&name)),
+                // These parties have no spool, so their preparations stay in memory.
+                Action::Spool(SpoolOperation::Write(key, _) | SpoolOperation::Read(key)) => {
+                    party.handle_spool_event(now, SpoolEvent::Lost(key))
+                }
+                Action::Spool(SpoolOperation::Delete(_)) => {}
                 Action::MarkDiskIntact => node.stored.condition = DiskCondition::Intact,
                 Action::Compute(task) => match &mut node.long_tasks {
                     Some(tasks) if task.priority == LONG_TASK_PRIORITY => tasks.push(task),

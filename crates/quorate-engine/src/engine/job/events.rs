@@ -104,8 +104,14 @@ impl Job {
         attempt: Attempt,
         output: JobOutput,
     ) {
-        if matches!(output, JobOutput::Snapshot(SnapshotSource::Peer(_), _)) {
+        if matches!(
+            output,
+            JobOutput::Snapshot(SnapshotSource::Peer(_) | SnapshotSource::Spool, _)
+        ) {
             self.state.is_verifying_snapshot = false;
+            // The spool has no shares with which a packed preparation could be computed again.
+            self.state.is_restoring_result &=
+                self.state.assignment.find_packed_parameters().is_some();
         }
         match output {
             _ if self.state.outcome.get_failure().is_some() => {}
@@ -237,6 +243,7 @@ impl Job {
     pub(crate) fn update_members(&mut self, context: &mut JobContext, is_first: bool) {
         let target = self.mode.find_target(context, &self.state);
         if target.is_none_or(|target| !target.is_result)
+            && !self.state.is_restoring_result
             && let (job, Some(run), _, committee) = self.state.borrow_components(context)
         {
             let layers = run.openings.get_layers();
@@ -353,6 +360,15 @@ impl Job {
         let (catch_up, pending_layer) = (&mut run.catch_up, run.certifier.get_pending_layer());
         (catch_up.request_layers(context, &job, stage, first_layer))
             .or_else(|| catch_up.request_certificate(context, &job, pending_layer))
+    }
+
+    /// Verifies `data` from the spool, and takes it as the result of this preparation.
+    pub(crate) fn restore_result(&mut self, context: &mut JobContext, data: Bytes) {
+        (
+            self.state.is_restoring_result,
+            self.state.is_verifying_snapshot,
+        ) = (true, true);
+        self.verify_snapshot(context, SnapshotSource::Spool, data);
     }
 
     /// Decodes and verifies a snapshot from a peer or from the disk.

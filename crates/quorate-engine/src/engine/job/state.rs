@@ -65,6 +65,8 @@ pub struct JobState {
     pub is_admitted: bool,
     /// Whether a task verifies a peer's snapshot, so that no further copy is needed.
     pub is_verifying_snapshot: bool,
+    /// Whether this preparation takes its result from the spool, and so joins no committee.
+    pub is_restoring_result: bool,
     /// See [`Progress::has_joined`].
     pub has_joined: bool,
     /// The time from which the job has waited for memory without interruption.
@@ -155,6 +157,7 @@ impl JobState {
             outcome: OutcomeAgreement::default(),
             is_admitted: false,
             is_verifying_snapshot: false,
+            is_restoring_result: false,
             has_joined: false,
             waiting_since: None,
 

@@ -308,7 +308,7 @@ impl Job {
         let has_other_masks =
             context.engine.mode.keeps_masks && position.attempt != self.state.get_mask_attempt();
         if position.is_result || position.attempt > self.state.attempt || has_other_masks {
-            let phase = self.build_phase(context, &certified);
+            let phase = self.build_phase(context, source, &certified);
             self.cancel_traffic(context);
             if position.is_result || position.attempt > self.state.attempt {
                 self.state.attempt = position.attempt;
@@ -337,7 +337,12 @@ impl Job {
     }
 
     /// Returns the phase that follows `certified`.
-    fn build_phase(&mut self, context: &mut JobContext, certified: &CertifiedSnapshot) -> RunPhase {
+    fn build_phase(
+        &mut self,
+        context: &mut JobContext,
+        source: SnapshotSource,
+        certified: &CertifiedSnapshot,
+    ) -> RunPhase {
         let (state, snapshot) = (&mut self.state, certified.snapshot.clone());
         if !snapshot.position.is_result {
             return RunPhase::Running(Run::new(context, &state.assignment, snapshot));
@@ -346,7 +351,10 @@ impl Job {
         if !state.assignment.is_preparation() {
             return RunPhase::Finished;
         }
-        tracing::info!(plan = ?state.assignment.plan, "the preparation is complete");
+        match source {
+            SnapshotSource::Spool => context.engine.statistics.loaded_preparation_count += 1,
+            _ => tracing::info!(plan = ?state.assignment.plan, "the preparation is complete"),
+        }
         context.engine.statistics.prepared_job_count += 1;
         let randomness = (state.phase.get_run()).and_then(|run| run.source.get_randomness());
         let masks = randomness.map(|randomness| randomness.take_prepared_masks());

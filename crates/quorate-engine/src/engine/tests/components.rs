@@ -69,7 +69,8 @@ pub(super) fn run_test_with_parties(
         Default::default(),
         mode.get_properties(),
         roster.into(),
-        identity.into(),
+        (party, identity.into()),
+        &Default::default(),
     );
     let mut base = Context {
         peer_view: Default::default(),

@@ -76,7 +76,7 @@ fn an_unusable_sample_ends_the_attempt_and_the_next_one_needs_a_new_preparation(
     let mut next_attempt = 0;
     for party in (0..cluster.parties.len() as u8).map(PartyId) {
         cluster.update_engine(party, |engine, context| {
-            let (_, state) = engine.list_unshuffled_plans(context)[0];
+            let (.., state) = engine.list_unshuffled_plans(context)[0];
             assert!(state.attempt > 0 && state.first_reusable_attempt == state.attempt);
             next_attempt = state.attempt;
             assert!(state.preparation.is_none() && engine.get_faulty_parties().is_empty());

@@ -126,7 +126,7 @@ impl Cluster {
                 config,
                 mode.get_properties(),
                 roster.clone(),
-                Arc::new(identity),
+                (party, Arc::new(identity)),
                 &stored,
             );
             let randomness: Arc<dyn RandomnessSource> = match mode {
@@ -258,7 +258,7 @@ impl Cluster {
                     let mut assignment = assignment.clone();
                     assignment.plan = preparation.id.digest;
                     assignment.program_context.phase = Phase::Preparation;
-                    engine.start_preparation(context, assignment, preparation.clone());
+                    engine.start_preparation(context, assignment, preparation.clone(), None);
                 }
                 engine.set_continuity(JOB, preparation.continuity);
                 engine.start_job(context, assignment);

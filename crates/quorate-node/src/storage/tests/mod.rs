@@ -38,6 +38,7 @@ impl Disk {
     fn new() -> Self {
         let root = tempfile::tempdir().unwrap();
         let config = StorageConfig {
+            spool_directory: None,
             data_directory: root.path().join("data"),
             state_file: root.path().join("party.state"),
             reserve_bytes: 0,

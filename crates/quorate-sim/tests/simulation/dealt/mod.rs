@@ -41,10 +41,14 @@ const SHAPE: ReportShape = ReportShape {
     top_count: 5,
 };
 
+/// A restart loses the spool, so that these tests cover the recovery of dealt shares.
 fn build_config(party_count: usize) -> ClusterConfig {
     let parameters = SharingParameters::new(party_count, (party_count - 1).div_ceil(3))
         .and_then(SharingParameters::with_dealt_randomness);
-    ClusterConfig::new(parameters.expect("the parameters are allowed"))
+    ClusterConfig {
+        is_spool_volatile: true,
+        ..ClusterConfig::new(parameters.expect("the parameters are allowed"))
+    }
 }
 
 /// Starts `job_count` jobs and returns once they are due.

@@ -16,7 +16,11 @@ const SUBMISSION_DELAY: Duration = Duration::from_secs(8);
 #[test]
 fn an_oversized_preparation_starts_with_the_first_input() -> TestResult {
     let mut config = build_config(PARTY_COUNT);
-    config.engine.memory_budget_bytes = BUDGET_BYTES;
+    // With a spool, the preparation would leave the memory before the second sample.
+    (
+        config.engine.memory_budget_bytes,
+        config.engine.spool_budget_bytes,
+    ) = (BUDGET_BYTES, 0);
     let mut simulation = start_cluster(config, 0)?;
     let shape = ReportShape {
         counterparty_count: 1000,

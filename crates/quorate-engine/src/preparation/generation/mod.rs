@@ -1,5 +1,7 @@
 //! The bundles of one generation at one party: dealing its own, and fetching the others.
 
+mod spooling;
+
 use std::collections::{BTreeMap, btree_map};
 use std::sync::Arc;
 use std::time::Duration;
@@ -14,6 +16,7 @@ use quorate_types::entropy::Entropy;
 use quorate_types::ids::{Digest, PartyId, PartySet};
 use quorate_types::time::Timestamp;
 
+use self::spooling::{Load, Restored};
 use super::bundle::{BundleCodec, HeldBundle};
 use super::claim::{DealerInputs, Offer};
 use super::holdings::{Holding, Holdings};
@@ -22,6 +25,7 @@ use super::spare_dealers::SpareDealers;
 use crate::dealer_timers::SlowDealerTimer;
 use crate::job_order::{JobPosition, Priority, compute_order_rank};
 use crate::preparation::context::Context;
+use crate::spool::Spool;
 
 /// The output of a compute task of one generation.
 pub struct TaskOutput {
@@ -33,12 +37,17 @@ enum Computed {
     Dealt(Offer, Vec<(ContentId, Bytes)>),
     Opened(Offer, HeldBundle),
     Packed(PackedState),
+    /// `None` if the spool file is damaged.
+    Restored(Option<Restored>),
 }
 
 impl TaskOutput {
     /// Returns whether the engine waits for this output, so that no batching may delay it.
     pub(super) fn is_awaited(&self) -> bool {
-        matches!(self.outcome, Ok(Computed::Packed(_)))
+        matches!(
+            self.outcome,
+            Ok(Computed::Packed(_) | Computed::Restored(_))
+        )
     }
 }
 
@@ -69,8 +78,13 @@ pub(super) struct Generation {
     bundles: BTreeMap<PartyId, (Offer, BundleState)>,
     /// By dealer, the blobs that this party has dealt, or the one that it fetches.
     blobs: BTreeMap<PartyId, Vec<ContentId>>,
-    /// It stays the default unless the generation is packed.
+    /// It stays the default unless the generation is packed or comes from the spool.
     packed_state: PackedState,
+    load: Option<Load>,
+    /// The result that the spool had, until the engine takes it.
+    pub spooled_result: Option<Bytes>,
+    /// When this party first had the whole preparation. It is zero for one from the spool.
+    pub completed_at: Option<Timestamp>,
 }
 
 impl Generation {
@@ -96,6 +110,9 @@ impl Generation {
             bundles: BTreeMap::new(),
             blobs: BTreeMap::new(),
             packed_state: PackedState::default(),
+            load: None,
+            spooled_result: None,
+            completed_at: None,
         }
     }
 
@@ -184,7 +201,7 @@ impl Generation {
         holdings: &Holdings,
         progress: &PackedProgress,
     ) {
-        let Some(packing) = self.codec.packing.clone() else {
+        let Some(packing) = self.codec.packing.clone().filter(|_| !self.is_loading()) else {
             return;
         };
         match (&self.packed_state, progress) {
@@ -217,7 +234,8 @@ impl Generation {
                 if let Some((offer, _)) = self.bundles.get(&context.party) =>
             {
                 let peers = context.responsive_peers;
-                if holdings.find_holders(peers, self.codec.binding, offer) == peers {
+                let holders = holdings.find_holders(peers, self.codec.binding, offer);
+                if holders | holdings.find_complete_parties(peers, self.codec.binding) == peers {
                     for blob in self.blobs.remove(&context.party).unwrap_or_default() {
                         content.drop_volatile_blob(context, blob.digest);
                     }
@@ -262,7 +280,7 @@ impl Generation {
             self.drop_bundles(context, content, |offer| !offers.contains(offer));
         }
         // Otherwise this party's last holding would bring back the blobs that it has dropped.
-        if self.has_packed_result() {
+        if self.has_packed_result() || self.is_loading() {
             return;
         }
         for offer in offers {
@@ -304,16 +322,11 @@ impl Generation {
         if let PackedState::Finished(inputs) = &self.packed_state {
             return Some(inputs.clone());
         }
-        let mut inputs = DealerInputs::new();
-        for (dealer, (_, state)) in dealers.iter().zip(self.bundles.values()) {
-            let BundleState::Held(HeldBundle::Parts(parts)) = state else {
-                return None;
-            };
-            let source = InputSource::Dealer(dealer.to_index());
-            let ids = (0..).map(|part| InputId { source, part });
-            inputs.extend(ids.zip(parts.iter().cloned()));
-        }
-        Some(inputs)
+        let held = self.bundles.values().map(|(_, state)| match state {
+            BundleState::Held(held) => Some(held),
+            _ => None,
+        });
+        name_parts(dealers, held).filter(|_| !self.is_loading())
     }
 
     pub(crate) fn build_holding(&self) -> Holding {
@@ -335,7 +348,6 @@ impl Generation {
                 && own_bundle.is_some_and(|(_, state)| {
                     self.is_dealing || matches!(state, BundleState::Opening)
                 }),
-            has_packed_result: self.has_packed_result(),
         }
     }
 
@@ -367,12 +379,12 @@ impl Generation {
     pub(crate) fn handle_computed(
         &mut self,
         context: &mut Context,
-        content: &mut Content,
+        (content, spool): (&mut Content, &mut Spool),
         output: TaskOutput,
     ) {
         self.is_dealing &= matches!(
             output.outcome,
-            Ok(Computed::Opened(..) | Computed::Packed(_))
+            Ok(Computed::Opened(..) | Computed::Packed(_) | Computed::Restored(_))
         );
         let claimed_offer = self.bundles.get(&context.party).map(|(offer, _)| offer);
         match output.outcome {
@@ -403,6 +415,7 @@ impl Generation {
                     self.packed_state = state;
                 }
             }
+            Ok(Computed::Restored(restored)) => self.finish_load(content, spool, restored),
             // The blob has the offered digest, so another copy would fail too. Other dealers step in.
             Err(error) => tracing::warn!(%error, "a dealer's bundle is unusable"),
         }
@@ -507,6 +520,23 @@ impl Generation {
                 outcome: run(&codec),
             });
     }
+}
+
+/// Returns the parts of the `bundles` of `dealers` as the program names them, if all are opened.
+fn name_parts<'a>(
+    dealers: PartySet,
+    bundles: impl Iterator<Item = Option<&'a HeldBundle>>,
+) -> Option<DealerInputs> {
+    let mut inputs = DealerInputs::new();
+    for (dealer, bundle) in dealers.iter().zip(bundles) {
+        let HeldBundle::Parts(parts) = bundle? else {
+            return None;
+        };
+        let source = InputSource::Dealer(dealer.to_index());
+        let ids = (0..).map(|part| InputId { source, part });
+        inputs.extend(ids.zip(parts.iter().cloned()));
+    }
+    Some(inputs)
 }
 
 /// Returns the blob from which `party` derives its shares of the bundle of `dealer`.

@@ -1,0 +1,226 @@
+//! More open jobs than the memory holds, whose randomness goes to the spool.
+
+use std::time::Duration;
+
+use quorate_circuit::report::TopKAlgorithm;
+use quorate_engine::engine::EngineStatistics;
+use quorate_math::SharingParameters;
+use quorate_sim::history::FaultKind;
+use quorate_sim::oracle::ReportShape;
+
+use quorate_sim::{ClusterConfig, JobScript, Rollback, Simulation};
+use quorate_types::ids::{BankSet, PartyId, PartySet};
+
+use crate::common::{TestResult, select_parties, start_cluster};
+use crate::rollback::count_consuming_plans;
+
+const PARTY_COUNT: usize = 7;
+const JOB_COUNT: u64 = 8;
+const SUBMISSION_DELAY: Duration = Duration::from_secs(90);
+/// The time in which all jobs are prepared.
+const PREPARATION_TIME: Duration = Duration::from_secs(30);
+/// It holds the preparations of about two jobs.
+const MEMORY_BUDGET_BYTES: usize = 2 << 20;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Mode {
+    Prss,
+    Dealt,
+    Packed,
+}
+
+const MODES: [Mode; 3] = [Mode::Prss, Mode::Dealt, Mode::Packed];
+
+fn build_config(mode: Mode) -> ClusterConfig {
+    let mut parameters = SharingParameters::new(PARTY_COUNT, 2);
+    if mode != Mode::Prss {
+        parameters = parameters.and_then(SharingParameters::with_dealt_randomness);
+    }
+    let mut config = ClusterConfig::new(parameters.expect("the parameters are allowed"));
+    config.engine.memory_budget_bytes = MEMORY_BUDGET_BYTES;
+    config.engine.packed_lane_count = (mode == Mode::Packed).then_some(2);
+    config
+}
+
+fn start_jobs(simulation: &mut Simulation) {
+    let shape = ReportShape {
+        counterparty_count: 1024,
+        top_count: 10,
+    };
+    for index in 0..JOB_COUNT {
+        let mut job = JobScript::new(
+            &format!("job-{index}"),
+            shape,
+            BankSet::with_all(PARTY_COUNT).iter(),
+        );
+        job.algorithm = TopKAlgorithm::FilterFirst;
+        job.deadline = SUBMISSION_DELAY + Duration::from_secs(10 + index);
+        job.submissions[0].delay = SUBMISSION_DELAY;
+        simulation.start_job(job);
+    }
+}
+
+fn prepare_jobs(config: ClusterConfig, seed: u64) -> TestResult<Simulation> {
+    let mut simulation = start_cluster(config, seed)?;
+    start_jobs(&mut simulation);
+    simulation.run_for(PREPARATION_TIME);
+    Ok(simulation)
+}
+
+fn get_statistics(simulation: &Simulation, party: u8) -> EngineStatistics {
+    simulation
+        .get_statistics(PartyId(party))
+        .expect("the party runs")
+        .engine
+}
+
+/// Returns the number of preparations that the process of `party` has computed or fetched.
+fn count_new_preparations(simulation: &Simulation, party: u8) -> u64 {
+    let statistics = get_statistics(simulation, party);
+    statistics.prepared_job_count - statistics.loaded_preparation_count
+}
+
+/// Returns the number of preparations that `party` has in `mode`, if it has made one per job.
+fn get_expected_count(mode: Mode) -> u64 {
+    JOB_COUNT * u64::from(mode != Mode::Dealt)
+}
+
+fn restart_parties(simulation: &mut Simulation, kind: FaultKind, parties: PartySet) {
+    let fault = simulation.start_fault(kind, parties);
+    simulation.end_fault(fault);
+}
+
+/// Checks the promises, and that every job has a result.
+fn finish_jobs(simulation: &mut Simulation) -> TestResult {
+    simulation.finish_run()?;
+    assert_eq!(simulation.count_results() as u64, JOB_COUNT);
+    Ok(())
+}
+
+#[test]
+fn every_open_job_is_prepared_once_and_its_files_end_with_it() -> TestResult {
+    for mode in MODES {
+        let mut simulation = prepare_jobs(build_config(mode), 1)?;
+        let statistics = get_statistics(&simulation, 0);
+        assert!(
+            statistics.spool_bytes > MEMORY_BUDGET_BYTES as u64 / 2,
+            "{mode:?}: {statistics:?}"
+        );
+        assert!(
+            statistics.budgeted_bytes <= MEMORY_BUDGET_BYTES,
+            "{mode:?}: {statistics:?}"
+        );
+        assert_eq!(
+            count_new_preparations(&simulation, 0),
+            get_expected_count(mode),
+            "{mode:?}"
+        );
+        finish_jobs(&mut simulation)?;
+        assert_eq!(
+            count_new_preparations(&simulation, 0),
+            get_expected_count(mode),
+            "{mode:?}"
+        );
+        simulation.run_for(Duration::from_secs(6));
+        assert_eq!(get_statistics(&simulation, 0).spool_bytes, 0, "{mode:?}");
+    }
+    Ok(())
+}
+
+#[test]
+#[ignore = "second tier"]
+fn restarts_and_failures_discard_no_preparation() -> TestResult {
+    for mode in MODES {
+        let mut simulation = prepare_jobs(build_config(mode), 2)?;
+        for indices in [0..2, 2..4, 4..6] {
+            restart_parties(&mut simulation, FaultKind::Kill, select_parties(indices));
+            simulation.run_for(Duration::from_secs(5));
+        }
+        simulation.start_fault(FaultKind::Kill, select_parties(5..7));
+        simulation.run_until_jobs_end()?;
+        for party in 0..5 {
+            let statistics = get_statistics(&simulation, party);
+            assert_eq!(count_new_preparations(&simulation, party), 0, "{mode:?}");
+            assert!(mode != Mode::Prss || statistics.loaded_preparation_count >= JOB_COUNT);
+        }
+        finish_jobs(&mut simulation)?;
+    }
+    Ok(())
+}
+
+#[test]
+#[ignore = "second tier"]
+fn party_with_a_lost_disk_gets_the_preparations_from_the_spools_of_its_peers() -> TestResult {
+    for mode in [Mode::Prss, Mode::Dealt] {
+        let mut simulation = prepare_jobs(build_config(mode), 3)?;
+        let peer_count = count_new_preparations(&simulation, 1);
+        restart_parties(&mut simulation, FaultKind::LostDisk, select_parties([0]));
+        simulation.run_for(PREPARATION_TIME);
+        let [own_bytes, peer_bytes] =
+            [0, 1].map(|party| get_statistics(&simulation, party).spool_bytes);
+        assert!(
+            2 * own_bytes > peer_bytes,
+            "{mode:?}: {own_bytes} of {peer_bytes} bytes"
+        );
+        assert_eq!(
+            count_new_preparations(&simulation, 0),
+            get_expected_count(mode)
+        );
+        assert_eq!(count_new_preparations(&simulation, 1), peer_count);
+        finish_jobs(&mut simulation)?;
+    }
+    Ok(())
+}
+
+#[test]
+#[ignore = "second tier"]
+fn truncated_and_swapped_files_cost_only_time() -> TestResult {
+    for (mode, damaged_count) in MODES.into_iter().flat_map(|mode| [(mode, 2), (mode, 7)]) {
+        let mut simulation = prepare_jobs(build_config(mode), 4)?;
+        simulation.damage_spools(select_parties(0..damaged_count));
+        finish_jobs(&mut simulation)?;
+    }
+    Ok(())
+}
+
+#[test]
+#[ignore = "second tier"]
+fn full_disks_and_a_small_budget_cost_only_time() -> TestResult {
+    let mut config = build_config(Mode::Prss);
+    config.engine.spool_budget_bytes = 1 << 20;
+    let mut simulation = start_cluster(config, 5)?;
+    start_jobs(&mut simulation);
+    simulation.run_for(Duration::from_secs(1));
+    let fault = simulation.start_fault(FaultKind::FullDisk, PartySet::with_all(PARTY_COUNT));
+    simulation.run_for(PREPARATION_TIME);
+    assert_eq!(get_statistics(&simulation, 0).spool_bytes, 0);
+    simulation.end_fault(fault);
+    simulation.run_for(PREPARATION_TIME);
+    assert!((1..=1 << 20).contains(&get_statistics(&simulation, 0).spool_bytes));
+    finish_jobs(&mut simulation)
+}
+
+/// The backups have the unused files of every job, which the first plans then consume.
+#[test]
+#[ignore = "second tier"]
+fn restored_files_serve_no_second_plan() -> TestResult {
+    for (mode, survivor_count) in MODES.into_iter().flat_map(|mode| [(mode, 0), (mode, 2)]) {
+        let mut simulation = prepare_jobs(build_config(mode), 6)?;
+        simulation.take_backup(PartySet::with_all(PARTY_COUNT));
+        simulation.run_until_jobs_end()?;
+        simulation.apply_rollback(&Rollback {
+            delay: Duration::ZERO,
+            survivors: select_parties(0..survivor_count),
+            partition_duration: PREPARATION_TIME,
+        });
+        simulation.damage_spools(select_parties([6]));
+        simulation.run_for(3 * PREPARATION_TIME);
+        let history = simulation.check_secrecy()?;
+        assert_eq!(
+            count_consuming_plans(&history) as u64,
+            2 * JOB_COUNT,
+            "{mode:?}"
+        );
+    }
+    Ok(())
+}
