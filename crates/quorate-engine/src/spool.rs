@@ -17,7 +17,7 @@ use quorate_types::time::Timestamp;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-/// The slot of a job's preparation.
+/// The slot of a job's preparation. A segment has the index of its stage.
 pub(crate) const PREPARATION_SLOT: u32 = u32::MAX;
 
 struct Entry {

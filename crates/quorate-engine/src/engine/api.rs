@@ -92,7 +92,7 @@ impl Assignment {
 pub struct OpenJob {
     /// The digest of the job, which at most one decided plan ever has.
     pub job: JobDigest,
-    /// When the job starts to collect inputs. Nothing is dealt earlier.
+    /// When the job starts to collect inputs. Until then it deals only while no job is due.
     pub opening_time: Timestamp,
     /// When the job becomes due at the latest.
     pub deadline: Timestamp,

@@ -33,7 +33,9 @@ impl Engine {
         (resources.downloads).handle_tick(context, |context, head| {
             is_payload_obsolete(context, &self.scheduler, head)
         });
-        for job in (self.open_jobs).advance_pools(&mut resources.extend_context(context)) {
+        let is_idle = !(self.scheduler.iter_active_jobs())
+            .any(|(_, job)| job.state.is_running() && !job.state.is_background());
+        for job in (self.open_jobs).advance_pools(&mut resources.extend_context(context), is_idle) {
             self.dispatch_early_messages(context, PlanDigest(job.0));
         }
         self.resources.faults.start_audit(context);
@@ -309,7 +311,7 @@ impl Engine {
 
     /// Applies `change` to the pool of `job`, if it exists. That of an open job advances on the
     /// next tick.
-    fn update_pool(
+    pub(super) fn update_pool(
         &mut self,
         context: &mut Context,
         job: JobDigest,

@@ -21,7 +21,7 @@ use crate::preparation::{
     AttemptState, Demand, PackedProgress, Preparation, PreparationId, Preparations,
     PreparedProgram, ResultEncoder,
 };
-use crate::spool::{Spool, SpoolFile};
+use crate::spool::{PREPARATION_SLOT, Spool, SpoolFile};
 
 impl Engine {
     /// Returns the digest of the preparation that the current attempt of `plan` uses.
@@ -113,7 +113,14 @@ impl Engine {
         context: &mut Context,
         event: SpoolEvent,
     ) -> Option<SpoolFile> {
-        self.resources.spool.handle_event(context.now, event)
+        let file = self.resources.spool.handle_event(context.now, event)?;
+        if file.key.slot == PREPARATION_SLOT {
+            return Some(file);
+        }
+        self.update_pool(context, file.key.job, |pool, context| {
+            pool.handle_file(context, file)
+        });
+        None
     }
 
     /// Returns the certified result of the preparation `digest`, if this party has it.

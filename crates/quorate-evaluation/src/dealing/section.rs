@@ -9,7 +9,7 @@ use quorate_math::Field;
 ///
 /// The rows fit the free blocks that corrections leave in the heap. One buffer for all of them would
 /// grow the heap instead (`journal/hundred-parties.md`).
-#[derive(Debug)]
+#[derive(Debug, serde::Serialize, serde::Deserialize)]
 pub struct Section {
     pub(super) rows: Vec<Buffer>,
 }

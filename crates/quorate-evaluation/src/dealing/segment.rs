@@ -93,7 +93,7 @@ pub struct SegmentId {
 }
 
 /// One party's shares of a segment. Each section has at least the size of the [`Demand`].
-#[derive(Debug)]
+#[derive(Debug, Serialize, Deserialize)]
 pub struct Segment {
     /// Shares of uniform elements.
     pub elements: Section,

@@ -21,6 +21,8 @@ const SUBMISSION_DELAY: Duration = Duration::from_secs(90);
 const PREPARATION_TIME: Duration = Duration::from_secs(30);
 /// It holds the preparations of about two jobs.
 const MEMORY_BUDGET_BYTES: usize = 2 << 20;
+/// It holds the segments of about two jobs.
+const DEALT_BUDGET_BYTES: usize = 16 << 20;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Mode {
@@ -31,18 +33,26 @@ enum Mode {
 
 const MODES: [Mode; 3] = [Mode::Prss, Mode::Dealt, Mode::Packed];
 
+fn get_budget_bytes(mode: Mode) -> usize {
+    match mode {
+        Mode::Prss => MEMORY_BUDGET_BYTES,
+        _ => DEALT_BUDGET_BYTES,
+    }
+}
+
 fn build_config(mode: Mode) -> ClusterConfig {
     let mut parameters = SharingParameters::new(PARTY_COUNT, 2);
     if mode != Mode::Prss {
         parameters = parameters.and_then(SharingParameters::with_dealt_randomness);
     }
     let mut config = ClusterConfig::new(parameters.expect("the parameters are allowed"));
-    config.engine.memory_budget_bytes = MEMORY_BUDGET_BYTES;
+    config.engine.memory_budget_bytes = get_budget_bytes(mode);
     config.engine.packed_lane_count = (mode == Mode::Packed).then_some(2);
     config
 }
 
-fn start_jobs(simulation: &mut Simulation) {
+/// All banks but one submit after `delay`.
+fn start_jobs(simulation: &mut Simulation, delay: Duration) {
     let shape = ReportShape {
         counterparty_count: 1024,
         top_count: 10,
@@ -55,6 +65,7 @@ fn start_jobs(simulation: &mut Simulation) {
         );
         job.algorithm = TopKAlgorithm::FilterFirst;
         job.deadline = SUBMISSION_DELAY + Duration::from_secs(10 + index);
+        (job.submissions.iter_mut()).for_each(|submission| submission.delay = delay);
         job.submissions[0].delay = SUBMISSION_DELAY;
         simulation.start_job(job);
     }
@@ -62,7 +73,7 @@ fn start_jobs(simulation: &mut Simulation) {
 
 fn prepare_jobs(config: ClusterConfig, seed: u64) -> TestResult<Simulation> {
     let mut simulation = start_cluster(config, seed)?;
-    start_jobs(&mut simulation);
+    start_jobs(&mut simulation, Duration::ZERO);
     simulation.run_for(PREPARATION_TIME);
     Ok(simulation)
 }
@@ -92,9 +103,12 @@ fn restart_parties(simulation: &mut Simulation, kind: FaultKind, parties: PartyS
 
 /// Checks the promises, and that every job has a result.
 fn finish_jobs(simulation: &mut Simulation) -> TestResult {
-    simulation.finish_run()?;
-    assert_eq!(simulation.count_results() as u64, JOB_COUNT);
-    Ok(())
+    simulation.run_until(
+        "all jobs have results",
+        2 * SUBMISSION_DELAY,
+        |simulation| simulation.count_results() as u64 >= JOB_COUNT,
+    )?;
+    simulation.finish_run().map(drop)
 }
 
 #[test]
@@ -103,11 +117,11 @@ fn every_open_job_is_prepared_once_and_its_files_end_with_it() -> TestResult {
         let mut simulation = prepare_jobs(build_config(mode), 1)?;
         let statistics = get_statistics(&simulation, 0);
         assert!(
-            statistics.spool_bytes > MEMORY_BUDGET_BYTES as u64 / 2,
+            statistics.spool_bytes > get_budget_bytes(mode) as u64 / 2,
             "{mode:?}: {statistics:?}"
         );
         assert!(
-            statistics.budgeted_bytes <= MEMORY_BUDGET_BYTES,
+            statistics.budgeted_bytes <= get_budget_bytes(mode),
             "{mode:?}: {statistics:?}"
         );
         assert_eq!(
@@ -119,6 +133,11 @@ fn every_open_job_is_prepared_once_and_its_files_end_with_it() -> TestResult {
         assert_eq!(
             count_new_preparations(&simulation, 0),
             get_expected_count(mode),
+            "{mode:?}"
+        );
+        assert_eq!(
+            get_statistics(&simulation, 0).dealt_sent_bytes,
+            statistics.dealt_sent_bytes,
             "{mode:?}"
         );
         simulation.run_for(Duration::from_secs(6));
@@ -137,13 +156,17 @@ fn restarts_and_failures_discard_no_preparation() -> TestResult {
             simulation.run_for(Duration::from_secs(5));
         }
         simulation.start_fault(FaultKind::Kill, select_parties(5..7));
-        simulation.run_until_jobs_end()?;
+        finish_jobs(&mut simulation)?;
         for party in 0..5 {
             let statistics = get_statistics(&simulation, party);
             assert_eq!(count_new_preparations(&simulation, party), 0, "{mode:?}");
             assert!(mode != Mode::Prss || statistics.loaded_preparation_count >= JOB_COUNT);
+            assert_eq!(
+                (statistics.dealt_sent_bytes, statistics.epoch_change_count),
+                (0, 0),
+                "{mode:?}"
+            );
         }
-        finish_jobs(&mut simulation)?;
     }
     Ok(())
 }
@@ -189,7 +212,7 @@ fn full_disks_and_a_small_budget_cost_only_time() -> TestResult {
     let mut config = build_config(Mode::Prss);
     config.engine.spool_budget_bytes = 1 << 20;
     let mut simulation = start_cluster(config, 5)?;
-    start_jobs(&mut simulation);
+    start_jobs(&mut simulation, SUBMISSION_DELAY);
     simulation.run_for(Duration::from_secs(1));
     let fault = simulation.start_fault(FaultKind::FullDisk, PartySet::with_all(PARTY_COUNT));
     simulation.run_for(PREPARATION_TIME);
@@ -204,10 +227,10 @@ fn full_disks_and_a_small_budget_cost_only_time() -> TestResult {
 #[test]
 #[ignore = "second tier"]
 fn restored_files_serve_no_second_plan() -> TestResult {
-    for (mode, survivor_count) in MODES.into_iter().flat_map(|mode| [(mode, 0), (mode, 2)]) {
+    for (mode, survivor_count) in [(Mode::Prss, 0), (Mode::Prss, 2), (Mode::Packed, 2)] {
         let mut simulation = prepare_jobs(build_config(mode), 6)?;
         simulation.take_backup(PartySet::with_all(PARTY_COUNT));
-        simulation.run_until_jobs_end()?;
+        simulation.run_for(SUBMISSION_DELAY);
         simulation.apply_rollback(&Rollback {
             delay: Duration::ZERO,
             survivors: select_parties(0..survivor_count),

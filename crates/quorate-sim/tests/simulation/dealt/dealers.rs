@@ -142,7 +142,10 @@ fn a_short_job_needs_no_epoch_if_dealers_die_and_others_restart_before_it_is_due
 #[test]
 fn open_jobs_share_a_quarter_of_the_budget_and_a_cancelled_one_frees_its_stock() -> TestResult {
     let mut config = build_config(PARTY_COUNT);
-    config.engine.memory_budget_bytes = 400 << 10;
+    (
+        config.engine.memory_budget_bytes,
+        config.engine.spool_budget_bytes,
+    ) = (400 << 10, 0);
     let mut simulation = start_cluster(config, 9)?;
     for index in 0..10 {
         simulation.start_job(JobScript {

@@ -36,6 +36,10 @@ pub(super) struct Requests {
 }
 
 impl Requests {
+    pub(super) fn get_arrival_time(&self) -> Timestamp {
+        self.received_at
+    }
+
     pub(super) fn reset_backoff(&mut self) {
         (self.waiting_since, self.count) = (None, 0);
     }
@@ -96,6 +100,7 @@ impl CorrectionExchange {
         let parties = context.peers | PartySet::from_iter([context.party]);
         let due = pool.entries.iter_mut().find_map(|(&id, entry)| {
             let is_open = entry.dealers.is_none()
+                && !entry.spooling.is_unread()
                 && ((pool.consumer.is_admitted && pool.window.get_segments().contains(&id))
                     || (pool.consumer.lacks_base && entry.has_received()));
             let parts = entry.parts[..entry.active_part_count].iter_mut();
@@ -174,7 +179,9 @@ impl CorrectionExchange {
     /// at once for those that were dealt before this party could keep them.
     pub(super) fn request_corrections(&self, pool: &mut PoolState, context: &mut JobContext) {
         let now = context.now;
-        let is_extracting = |entry: &Entry| entry.is_extracted && entry.segment.is_none();
+        let is_extracting = |entry: &Entry| {
+            entry.is_extracted && entry.segment.is_none() && !entry.spooling.is_spooled()
+        };
         // The peers have as much to compute as this party.
         if self.dealing.is_some() || pool.entries.values().any(is_extracting) {
             pool.active_at = now;
@@ -186,12 +193,12 @@ impl CorrectionExchange {
         let mut requests = Vec::new();
         for (&id, entry) in &mut pool.entries {
             let last_part = &entry.parts[entry.active_part_count - 1];
-            // A claim names only responsive dealers.
+            // A claim names only responsive and proven dealers.
             let has_enough_dealers = entry.dealers.is_none()
                 && !pool.window.is_claimable(id)
                 && (entry.list_holdings()[entry.active_part_count - 1]
-                    & context.get_responsive_parties())
-                .len()
+                    & (context.get_responsive_parties() | entry.spooling.proven_dealers))
+                    .len()
                     >= last_part.dealer_count;
             let is_needed = (pool.consumer.is_admitted
                 && pool.window.get_segments().contains(&id)
@@ -199,8 +206,14 @@ impl CorrectionExchange {
                 || (entry.dealers.is_some()
                     && id.stage_index >= pool.consumer.stage_index
                     && pool.consumer.handoff_stages.contains(&id.stage_index));
+            if !is_needed
+                || entry.spooling.is_unread()
+                || (entry.spooling.is_dormant() && pool.consumer.limit_bytes.is_some())
+            {
+                continue;
+            }
             let missing = list_missing_corrections(id, entry, context.peers);
-            if !is_needed || missing.is_empty() {
+            if missing.is_empty() {
                 continue;
             }
             if !entry.is_obtainable(context)
@@ -288,7 +301,7 @@ pub(crate) fn request_lost_corrections(pool: &PoolState, context: &mut Context, 
     for (&id, entry) in pool
         .entries
         .iter()
-        .filter(|(_, entry)| entry.has_received())
+        .filter(|(_, entry)| entry.has_received() && !entry.spooling.is_spooled())
     {
         for (part, missing) in list_missing_corrections(id, entry, context.peers) {
             if missing.contains(peer) {
@@ -313,7 +326,12 @@ pub(super) fn add_correction(
             .handoff_stages
             .contains(&id.segment.stage_index)
         || dealer == context.party;
-    if is_over_budget && !is_awaited {
+    let is_dormant = pool.consumer.limit_bytes.is_some()
+        && pool
+            .entries
+            .get(&id.segment)
+            .is_some_and(|entry| entry.spooling.is_dormant());
+    if (is_over_budget && !is_awaited) || (is_dormant && dealer != context.party) {
         let entry = pool.open_entry(id.segment);
         if let Some(part) = entry.and_then(|entry| entry.parts.get_mut(id.index)) {
             part.dropped_dealers.insert(dealer);
@@ -326,6 +344,7 @@ pub(super) fn add_correction(
         && part.received_dealers.insert(dealer)
     {
         part.corrections.insert(dealer, correction);
+        entry.spooling.mark_outdated();
         if id.index == 0 && part.received_dealers.len() <= context.parameters.get_quorum_size() {
             entry.collection.get_or_insert(context.now..context.now).end = context.now;
         }
@@ -429,6 +448,7 @@ pub(super) fn start_extractions(pool: &mut PoolState, context: &mut Context) {
         if let Some(dealers) = entry.dealers
             && id.stage_index >= pool.consumer.stage_index
             && entry.get_missing_dealers().is_empty()
+            && !entry.spooling.is_spooled()
             && !std::mem::replace(&mut entry.is_extracted, true)
         {
             let corrections = entry

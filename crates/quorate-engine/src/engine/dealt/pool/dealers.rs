@@ -135,6 +135,22 @@ fn find_preferred_dealers(context: &JobContext, consumer: &Consumer) -> PartySet
     )
 }
 
+/// Returns the proven dealers of `entry` that are unresponsive, if the `responsive_dealers` are too few for its active parts.
+fn find_absent_dealers(
+    entry: &Entry,
+    responsive_dealers: PartySet,
+    context: &JobContext,
+) -> PartySet {
+    match responsive_dealers.len() < entry.parts[entry.active_part_count - 1].dealer_count {
+        true => {
+            entry.spooling.proven_dealers
+                - context.get_responsive_parties()
+                - context.engine.faults.get_faulty_parties()
+        }
+        false => PartySet::default(),
+    }
+}
+
 /// Returns how long `entry` waits for missing dealers before it needs a further part. Under load, they
 /// take about as long as the first 2t+1.
 fn compute_dealer_wait(entry: &Entry, consumer: &Consumer) -> Duration {
@@ -147,7 +163,8 @@ fn compute_dealer_wait(entry: &Entry, consumer: &Consumer) -> Duration {
 /// Returns the number of `dealers`, without those `suspects` whose corrections `entry` still awaits.
 fn count_timely_dealers(entry: &Entry, dealers: PartySet, suspects: PartySet) -> usize {
     let corrections = &entry.parts[entry.active_part_count - 1].corrections;
-    (dealers - (suspects - corrections.keys().copied().collect())).len()
+    let proven_dealers = entry.spooling.proven_dealers;
+    (dealers - (suspects - proven_dealers - corrections.keys().copied().collect())).len()
 }
 
 /// Activates as many parts of each segment that is being dealt as the timely dealers need to fill it.
@@ -175,7 +192,9 @@ pub(super) fn activate_needed_parts(pool: &mut PoolState, context: &JobContext) 
     let max_dealer_count =
         (context.parameters.party_count - pool.late_dealers.len()).min(healthy_count);
     for entry in (pool.entries.values_mut()).filter(|entry| is_extensible(entry)) {
-        let timely_count = count_timely_dealers(entry, dealers, suspects).min(healthy_count);
+        let absent_dealers = find_absent_dealers(entry, dealers, context);
+        let timely_count =
+            count_timely_dealers(entry, dealers | absent_dealers, suspects).min(healthy_count);
         let mut part_count = entry.count_needed_parts(timely_count);
         if dealers.len() < context.parameters.get_quorum_size()
             || part_count <= entry.active_part_count
@@ -206,7 +225,7 @@ pub(super) fn detect_slow_dealers(pool: &mut PoolState, context: &JobContext) {
     for (id, entry) in &mut pool.entries {
         let is_needed = (consumer.is_admitted && pool.window.get_segments().contains(id))
             || consumer.handoff_stages.contains(&id.stage_index);
-        let missing_dealers = match is_waiting && is_needed {
+        let missing_dealers = match is_waiting && is_needed && !entry.spooling.is_unread() {
             true => entry.get_missing_dealers(),
             false => PartySet::default(),
         };
@@ -254,6 +273,7 @@ impl DealerSelector {
         for (&id, entry) in &mut pool.entries {
             let is_claimable = pool.window.is_claimable(id);
             if entry.dealers.is_some()
+                || entry.spooling.is_unread()
                 || entry.parts[0].received_dealers.len() < quorum_size
                 || (!is_claimable && entry.selection.holdings.is_empty())
             {
@@ -277,6 +297,11 @@ impl DealerSelector {
                 .map(|party| (party, &entry.selection.holdings[&party][..]));
             let holdings = Vec::from_iter(holdings.chain([(context.party, &own_holdings[..])]));
             let rule = (consumer.lagging_parties, quorum_size);
+            let absent_dealers = find_absent_dealers(entry, preferred_dealers, context);
+            let (preferred_dealers, candidates) = (
+                preferred_dealers | absent_dealers,
+                candidates | absent_dealers,
+            );
             let claim = choose_claim(entry, &holdings, (preferred_dealers, candidates), rule);
             let Some(Choice { dealers, holders }) = claim else {
                 let all_parts = Vec::from_iter(holdings.iter().map(|&(_, parts)| parts));

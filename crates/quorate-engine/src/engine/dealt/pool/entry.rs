@@ -12,6 +12,7 @@ use quorate_types::time::Timestamp;
 
 use super::corrections::Requests;
 use super::dealers::Selection;
+use super::spooling::Spooling;
 use crate::dealer_timers::SlowDealerTimer;
 use crate::engine::context::Context;
 
@@ -28,6 +29,7 @@ pub(crate) struct Entry {
     pub(super) requests: Requests,
     pub(super) selection: Selection,
     pub(super) slow_dealers: SlowDealerTimer,
+    pub(super) spooling: Spooling,
     pub segment: Option<Arc<Segment>>,
 }
 
@@ -39,7 +41,7 @@ pub(super) struct Part {
     /// The dealers whose corrections have arrived or are not needed.
     pub received_dealers: PartySet,
     pub corrections: BTreeMap<PartyId, Bytes>,
-    /// The dealers whose corrections a full buffer has dropped, until they are requested again.
+    /// The dealers whose corrections a full buffer or a spooled entry has dropped, until they are requested again.
     pub dropped_dealers: PartySet,
     /// The dealers whose answer to a query is outstanding.
     pub queried_dealers: PartySet,
@@ -75,6 +77,7 @@ impl Entry {
             requests: Requests::default(),
             selection: Selection::default(),
             slow_dealers: SlowDealerTimer::default(),
+            spooling: Spooling::new(id),
             segment: None,
         };
         if let Some(dealers) = dealers {
@@ -121,7 +124,9 @@ impl Entry {
 
     /// Returns whether a peer's correction has arrived or been used.
     pub(super) fn has_received(&self) -> bool {
-        self.is_extracted || self.parts.iter().any(|part| !part.corrections.is_empty())
+        self.is_extracted
+            || self.spooling.is_spooled()
+            || self.parts.iter().any(|part| !part.corrections.is_empty())
     }
 
     /// Returns the decided dealers of which this party lacks a correction.
@@ -135,6 +140,7 @@ impl Entry {
     pub(crate) fn is_obtainable(&self, context: &Context) -> bool {
         let missing = self.get_missing_dealers().without_party(context.party);
         missing.is_empty()
+            || self.spooling.is_unread()
             || ((missing - context.responsive_peers).is_empty() && !self.slow_dealers.is_expired())
     }
 }

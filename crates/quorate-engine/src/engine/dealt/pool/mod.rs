@@ -16,6 +16,7 @@ mod fixture;
 mod forecast;
 mod open_epoch;
 mod open_jobs;
+mod spooling;
 mod state;
 mod window;
 
@@ -47,6 +48,7 @@ use crate::engine::attempt::Attempt;
 use crate::engine::context::Context;
 use crate::engine::resources::JobContext;
 use crate::engine::withheld::Withheld;
+use crate::spool::SpoolFile;
 
 /// A message about the segments of a job.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -73,6 +75,8 @@ pub(crate) enum PoolOutput {
     /// Each correction with its CRC-32.
     Corrections(PartId, BTreeMap<PartyId, (u32, Bytes)>),
     Segment(SegmentId, Segment),
+    /// The content of a spool file, unless it is damaged.
+    Loaded(SegmentId, Option<spooling::Record>),
 }
 
 /// The state of the job that consumes a pool.
@@ -111,6 +115,8 @@ pub struct SegmentPool {
     pub lane_count: Option<usize>,
     /// The `lane_count` of the open job's last forecast.
     forecast_lane_count: Option<usize>,
+    /// While the open job is settled, its timers run only from this time on.
+    next_tick_at: Timestamp,
 }
 
 impl SegmentPool {
@@ -124,6 +130,7 @@ impl SegmentPool {
             forecast_count: 0,
             lane_count: Some(1),
             forecast_lane_count: None,
+            next_tick_at: Timestamp::default(),
         }
     }
 
@@ -331,12 +338,14 @@ impl SegmentPool {
         for id in Vec::from_iter(claimed_ids.chain(state.window.get_segments().iter().copied())) {
             state.open_entry(id);
         }
+        spooling::load_entries(state, context);
         corrections::start_extractions(state, context);
         self.exchange.start_dealing(state, context);
     }
 
     /// Runs the timers. [`Self::advance_state`] must follow.
     pub(crate) fn handle_tick(&mut self, context: &mut JobContext) {
+        spooling::load_entries(&mut self.state, context);
         dealers::activate_needed_parts(&mut self.state, context);
         dealers::detect_slow_dealers(&mut self.state, context);
         self.selector.select_dealers(&mut self.state, context);
@@ -370,6 +379,11 @@ impl SegmentPool {
         }
     }
 
+    /// Decodes a `file` that the pool has read from the spool.
+    pub(crate) fn handle_file(&mut self, context: &mut JobContext, file: SpoolFile) {
+        spooling::open_file(&self.state, context, file);
+    }
+
     /// Applies the output of a task. [`Self::advance_state`] must follow.
     pub(crate) fn handle_output(&mut self, context: &mut JobContext, output: PoolOutput) {
         let state = &mut self.state;
@@ -380,10 +394,12 @@ impl SegmentPool {
             PoolOutput::Corrections(id, corrections) => {
                 (self.exchange).send_corrections(state, context, id, corrections)
             }
+            PoolOutput::Loaded(id, record) => spooling::finish_load(state, context, id, record),
             PoolOutput::Segment(id, segment) => {
                 if let Some(entry) = (state.entries.get_mut(&id)).filter(|entry| entry.is_extracted)
                 {
                     entry.segment = Some(Arc::new(segment));
+                    entry.spooling.mark_outdated();
                     context.engine.statistics.early_segment_count +=
                         u64::from(state.consumer.limit_bytes.is_some());
                 }

@@ -89,6 +89,11 @@ impl OpenEpoch {
         (self.reports.get(&party)).is_some_and(|(report, _)| !report.missing_dealers.is_empty())
     }
 
+    /// Returns whether no party is known to work toward another attempt.
+    pub(super) fn is_settled(&self) -> bool {
+        self.base == BaseState::Decided && self.reports.is_empty()
+    }
+
     /// Returns whether a quorum is known to be in the attempt.
     pub(super) fn may_claim(&self) -> bool {
         self.base != BaseState::Unproposed

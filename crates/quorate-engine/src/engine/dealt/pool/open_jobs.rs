@@ -2,11 +2,14 @@
 
 use std::collections::BTreeMap;
 
+use quorate_component::peers::timeouts::DEALING_REPEAT_INTERVAL;
 use quorate_types::continuity::ContinuityValue;
 use quorate_types::ids::{JobDigest, PlanDigest};
 
 use super::open_epoch::Observation;
-use super::{Consumer, Decision, MAX_STAGE_COUNT, PoolBody, SegmentPool, forecast_stages};
+use super::{
+    Consumer, Decision, MAX_STAGE_COUNT, PoolBody, SegmentPool, forecast_stages, spooling,
+};
 use crate::engine::OpenJob;
 use crate::engine::context::Context;
 use crate::engine::resources::JobContext;
@@ -111,17 +114,35 @@ impl OpenJobs {
 
     /// Divides the open jobs' share of the memory budget among them, in the order of their
     /// deadlines, which all parties share. Then runs their timers. Returns the jobs that start dealing.
-    pub(crate) fn advance_pools(&mut self, context: &mut JobContext) -> Vec<JobDigest> {
+    /// A job that has not opened yet starts only while the engine `is_idle`.
+    pub(crate) fn advance_pools(
+        &mut self,
+        context: &mut JobContext,
+        is_idle: bool,
+    ) -> Vec<JobDigest> {
         let sizes = (self.pools.values()).map(|(_, pool)| pool.get_sizes_bytes());
         let size_bytes = sizes.map(|(ready, corrections)| ready + corrections).sum();
         let mut limit_bytes = context.engine.memory.update_open_pools(size_bytes);
         let mut pools = Vec::from_iter(self.pools.values_mut());
         pools.sort_by_key(|(open_job, _)| open_job.deadline);
         let (mut started_jobs, mut may_forecast) = (Vec::new(), true);
+        let is_contended = pools
+            .iter()
+            .any(|(_, pool)| pool.state.window.is_truncated());
         for (open_job, pool) in pools {
+            let reserved_bytes = pool.get_reserved_bytes();
+            if context.now < pool.next_tick_at
+                && reserved_bytes <= limit_bytes * usize::from(!is_contended)
+                && is_settled(pool)
+            {
+                limit_bytes -= reserved_bytes;
+                continue;
+            }
+            pool.next_tick_at = context.now + DEALING_REPEAT_INTERVAL;
             let was_empty = pool.state.window.get_segments().is_empty();
             pool.handle_tick(context);
             advance_open_epoch(pool, context);
+            spooling::store_entries(&mut pool.state, context, (open_job.deadline, is_contended));
             // A due job ranks by the time when it became due, which has passed. Corrections that are
             // still queued at the deadline already have the rank of their due job.
             let consumer = Consumer {
@@ -140,7 +161,7 @@ impl OpenJobs {
             }
             if let Some(lane_count) = pool.lane_count
                 && pool.forecast_lane_count != Some(lane_count)
-                && context.get_wall_time() >= open_job.opening_time
+                && (is_idle || context.get_wall_time() >= open_job.opening_time)
                 && std::mem::take(&mut may_forecast)
             {
                 pool.forecast_lane_count = Some(lane_count);
@@ -158,6 +179,23 @@ impl OpenJobs {
         }
         started_jobs
     }
+}
+
+/// Returns whether the open job of `pool` has all its segments, and no event has concerned it since its last tick.
+fn is_settled(pool: &SegmentPool) -> bool {
+    let state = &pool.state;
+    !state.is_changed
+        && pool.forecast_lane_count.is_some()
+        && pool
+            .lane_count
+            .is_none_or(|count| pool.forecast_lane_count == Some(count))
+        && pool.open_epoch.is_settled()
+        && !state.window.is_truncated()
+        && state.claims.continuity.is_current(pool.get_open_attempt())
+        && state
+            .entries
+            .values()
+            .all(|entry| entry.spooling.is_settled())
 }
 
 /// Moves the open job to the next attempt if a party cannot obtain its claimed segments.

@@ -30,6 +30,8 @@ pub(super) struct Window {
     claimed_count: usize,
     /// The memory of `segments`.
     reserved_bytes: usize,
+    /// Whether the memory limit has excluded a segment.
+    is_truncated: bool,
 }
 
 impl Window {
@@ -43,6 +45,10 @@ impl Window {
 
     pub(super) fn get_reserved_bytes(&self) -> usize {
         self.reserved_bytes
+    }
+
+    pub(super) fn is_truncated(&self) -> bool {
+        self.is_truncated
     }
 
     pub(super) fn has_forecasts(&self) -> bool {
@@ -76,7 +82,7 @@ impl Window {
             && (consumer.limit_bytes.is_none()
                 || layer_counts.sum::<usize>() >= MIN_EARLY_CLAIM_LAYER_COUNT);
         self.segments.clear();
-        (self.claimed_count, self.reserved_bytes) = (0, 0);
+        (self.claimed_count, self.reserved_bytes, self.is_truncated) = (0, 0, false);
         for (distance, stage_index) in (consumer.stage_index..MAX_STAGE_COUNT).enumerate() {
             let Some(forecast) = self.forecasts.get(&stage_index) else {
                 break;
@@ -88,20 +94,29 @@ impl Window {
             };
             let is_claimed = may_claim && layer_count < CLAIM_LAYER_COUNT;
             let factor = if is_claimed { 1 } else { UNCLAIMED_SIZE_FACTOR };
-            let size_bytes = id.demand.get_size_bytes() * factor;
+            let entry = entries.get(&id);
+            let is_dormant = consumer.limit_bytes.is_some()
+                && entry.is_some_and(|entry| entry.spooling.is_dormant());
+            let size_bytes = id.demand.get_size_bytes() * factor * usize::from(!is_dormant);
             if distance > 0 {
                 lookahead_bytes += size_bytes;
                 layer_count += forecast.layer_count;
             }
             let may_exceed = distance == 1 || consumer.limit_bytes.is_some();
-            if (lookahead_bytes > LOOKAHEAD_BYTES && !(may_exceed && is_previous_small))
-                || (consumer.limit_bytes)
-                    .is_some_and(|limit_bytes| self.reserved_bytes + size_bytes > limit_bytes)
+            if lookahead_bytes > LOOKAHEAD_BYTES && !(may_exceed && is_previous_small) {
+                break;
+            }
+            if (consumer.limit_bytes)
+                .is_some_and(|limit_bytes| self.reserved_bytes + size_bytes > limit_bytes)
             {
+                self.is_truncated = true;
                 break;
             }
             is_previous_small = size_bytes <= LOOKAHEAD_BYTES
-                || (entries.get(&id)).is_some_and(|entry| entry.segment.is_some());
+                || entry.is_some_and(|entry| {
+                    entry.segment.is_some()
+                        || (consumer.limit_bytes.is_some() && entry.spooling.is_settled())
+                });
             self.reserved_bytes += size_bytes;
             self.claimed_count += usize::from(is_claimed);
             self.segments.push(id);

@@ -1,0 +1,270 @@
+//! Moves the segments of open jobs to the spool, and back when their stages are near.
+//!
+//! An entry that has left the memory keeps the sets of its dealers and receivers, so it takes part in claims as before.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use quorate_component::peers::timeouts::{CORRECTION_TIMEOUT, IDLE_REPEAT_INTERVAL};
+use quorate_component::spool::SpoolKey;
+use quorate_evaluation::dealing::{Segment, SegmentId};
+use quorate_types::ids::{Digest, PartyId, PartySet};
+use quorate_types::time::Timestamp;
+use serde::{Deserialize, Serialize};
+
+use super::{Entry, PoolOutput, PoolState};
+use crate::engine::resources::JobContext;
+use crate::spool::SpoolFile;
+
+/// How an entry relates to its file.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+enum FileState {
+    /// The entry is new.
+    #[default]
+    Unchecked,
+    /// The entry is in memory, and any file lacks some of it.
+    Outdated,
+    /// The entry is in memory, and its file is written or being written.
+    Current,
+    /// The file is from an earlier entry or process, so its dealers and receivers are unknown.
+    Unread,
+    /// Only the file has the segment or the corrections.
+    Unloaded,
+}
+
+/// The part of an entry that concerns the spool.
+pub(super) struct Spooling {
+    key: SpoolKey,
+    state: FileState,
+    is_loading: bool,
+    /// Whether the open job had nothing left to do for the segment at the last tick.
+    is_settled: bool,
+    /// The dealers that were responsive when this party had all the dealings that it needed. The other parties
+    /// probably have their dealings too, so claims count them after they have stopped responding.
+    pub proven_dealers: PartySet,
+}
+
+/// The content of a segment's file.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Record {
+    /// The extracted segment and its claimed dealers.
+    segment: Option<(PartySet, Arc<Segment>)>,
+    /// For each part, the corrections by dealer, and the receivers of this party's own.
+    parts: Vec<(BTreeMap<PartyId, Bytes>, PartySet)>,
+    active_part_count: usize,
+    proven_dealers: PartySet,
+}
+
+impl Spooling {
+    pub(super) fn new(id: SegmentId) -> Self {
+        let content = Digest::from_value("quorate v1 spooled segment", &id);
+        Self {
+            key: SpoolKey {
+                job: id.job,
+                slot: id.stage_index,
+                content,
+            },
+            state: FileState::default(),
+            is_loading: false,
+            is_settled: false,
+            proven_dealers: PartySet::default(),
+        }
+    }
+
+    /// Returns whether the file has data that the memory lacks.
+    pub(super) fn is_spooled(&self) -> bool {
+        matches!(self.state, FileState::Unread | FileState::Unloaded)
+    }
+
+    /// Returns whether the entry may lack only what its file has.
+    pub(super) fn is_unread(&self) -> bool {
+        self.state == FileState::Unread
+    }
+
+    pub(super) fn is_settled(&self) -> bool {
+        self.is_settled
+    }
+
+    /// Returns whether the entry needs no memory while its job is open.
+    pub(super) fn is_dormant(&self) -> bool {
+        self.state == FileState::Unloaded && self.is_settled && !self.is_loading
+    }
+
+    /// Records that the entry has data that its file lacks.
+    pub(super) fn mark_outdated(&mut self) {
+        if self.state == FileState::Current {
+            self.state = FileState::Outdated;
+        }
+    }
+}
+
+/// Returns whether an open job has nothing left to do for `entry`.
+fn check_settled(entry: &Entry, is_claimable: bool, context: &JobContext) -> bool {
+    let parts = &entry.parts[..entry.active_part_count];
+    if entry.dealers.is_some() {
+        return entry.is_extracted && (entry.segment.is_some() || entry.spooling.is_spooled());
+    }
+    let dealers = entry.list_holdings()[parts.len() - 1];
+    let is_dealt = parts
+        .iter()
+        .all(|part| part.served.len() == context.parameters.party_count);
+    let idle_duration = context.now - entry.requests.get_arrival_time();
+    // The last dealers are the slack of the claim, but a slow one must not delay the later jobs.
+    let has_dealers = match dealers.len() >= parts[parts.len() - 1].dealer_count {
+        true => {
+            (context.get_responsive_parties() - dealers).is_empty()
+                || idle_duration >= context.engine.health.get_timeout(CORRECTION_TIMEOUT)
+        }
+        false => context.is_quorum(dealers) && idle_duration >= IDLE_REPEAT_INTERVAL,
+    };
+    !is_claimable && is_dealt && has_dealers
+}
+
+/// Writes the settled entries of an open job, and frees their memory if other jobs need it.
+pub(super) fn store_entries(
+    pool: &mut PoolState,
+    context: &mut JobContext,
+    (deadline, is_contended): (Timestamp, bool),
+) {
+    for (&id, entry) in &mut pool.entries {
+        let is_settled = !entry.spooling.is_unread()
+            && check_settled(entry, pool.window.is_claimable(id), context);
+        if std::mem::replace(&mut entry.spooling.is_settled, is_settled) != is_settled {
+            pool.is_changed = true;
+            if is_settled && entry.dealers.is_none() && !entry.spooling.is_spooled() {
+                let dealers = entry.list_holdings()[entry.active_part_count - 1];
+                entry.spooling.proven_dealers =
+                    entry.spooling.proven_dealers | (dealers & context.get_responsive_parties());
+            }
+        }
+        let (key, now, spool) = (entry.spooling.key, context.now, &mut context.engine.spool);
+        let size_bytes = entry.count_correction_bytes()
+            + entry
+                .segment
+                .as_ref()
+                .map_or(0, |_| id.demand.get_size_bytes());
+        match entry.spooling.state {
+            _ if !is_settled || spool.is_writing(key) => {}
+            FileState::Current if !spool.has_file(key) => entry.spooling.mark_outdated(),
+            FileState::Current if is_contended => {
+                entry
+                    .parts
+                    .iter_mut()
+                    .for_each(|part| part.corrections.clear());
+                (entry.segment, entry.spooling.state) = (None, FileState::Unloaded);
+                pool.is_changed = true;
+            }
+            FileState::Outdated if spool.make_room(now, key, deadline, size_bytes) => {
+                let record = Record {
+                    segment: entry.dealers.zip(entry.segment.clone()),
+                    parts: entry
+                        .parts
+                        .iter()
+                        .map(|part| (part.corrections.clone(), part.served))
+                        .collect(),
+                    active_part_count: entry.active_part_count,
+                    proven_dealers: entry.spooling.proven_dealers,
+                };
+                spool.write_file(key, deadline, size_bytes, || record);
+                entry.spooling.state = FileState::Current;
+            }
+            _ => {}
+        }
+    }
+}
+
+/// Finds the files of new entries, reads those that the job needs, and resets the entries whose files are lost.
+pub(super) fn load_entries(pool: &mut PoolState, context: &mut JobContext) {
+    let (consumer, spool) = (&pool.consumer, &mut context.engine.spool);
+    let mut lost_ids = Vec::new();
+    for (&id, Entry { spooling, .. }) in &mut pool.entries {
+        if spooling.state == FileState::Unchecked {
+            spooling.state = match spool.has_file(spooling.key) {
+                true => FileState::Unread,
+                false => FileState::Outdated,
+            };
+        }
+        if !spooling.is_spooled() {
+            continue;
+        }
+        let is_needed = match consumer.limit_bytes {
+            Some(_) => !spooling.is_settled && consumer.is_admitted,
+            None => consumer.is_admitted && pool.window.get_segments().contains(&id),
+        };
+        if !spool.has_file(spooling.key) {
+            lost_ids.push(id);
+        } else if (is_needed || consumer.handoff_stages.contains(&id.stage_index))
+            && !std::mem::replace(&mut spooling.is_loading, true)
+        {
+            spool.read_file(spooling.key);
+        }
+    }
+    lost_ids.into_iter().for_each(|id| reset_entry(pool, id));
+}
+
+/// Lets the party collect the segment `id` again, as after a restart without a spool.
+fn reset_entry(pool: &mut PoolState, id: SegmentId) {
+    pool.entries.remove(&id);
+    pool.insert_entry(id).spooling.state = FileState::Outdated;
+    (pool.has_lost_corrections, pool.is_changed) = (true, true);
+}
+
+/// Verifies and decodes a `file` that an entry has read.
+pub(super) fn open_file(pool: &PoolState, context: &mut JobContext, file: SpoolFile) {
+    let is_reader =
+        |(_, entry): &(_, &Entry)| entry.spooling.is_loading && entry.spooling.key == file.key;
+    if let Some((&id, _)) = pool.entries.iter().find(is_reader) {
+        pool.spawn_task(context, move || PoolOutput::Loaded(id, file.decode_value()));
+    }
+}
+
+/// Merges the `record` from the file of `id` with what has arrived since.
+pub(super) fn finish_load(
+    pool: &mut PoolState,
+    context: &mut JobContext,
+    id: SegmentId,
+    record: Option<Record>,
+) {
+    let Some(entry) = pool
+        .entries
+        .get_mut(&id)
+        .filter(|entry| entry.spooling.is_loading)
+    else {
+        return;
+    };
+    let has_own_claim = |record: &Record| {
+        (record.segment.iter()).all(|&(dealers, _)| entry.dealers == Some(dealers))
+    };
+    let Some(record) = record.filter(has_own_claim) else {
+        tracing::warn!(job = ?id.job, id.stage_index, "a spool file is damaged, so its segment is dealt again");
+        context.engine.spool.delete_file(entry.spooling.key);
+        return reset_entry(pool, id);
+    };
+    let has_arrivals = entry.parts.iter().any(|part| !part.corrections.is_empty());
+    for (part, (corrections, served)) in entry.parts.iter_mut().zip(record.parts) {
+        part.served = part.served | served;
+        for (dealer, correction) in corrections {
+            if entry.dealers.is_none_or(|dealers| dealers.contains(dealer)) {
+                part.received_dealers.insert(dealer);
+                part.corrections.insert(dealer, correction);
+            }
+        }
+    }
+    if let Some((dealers, segment)) = record.segment {
+        for part in &mut entry.parts {
+            part.received_dealers = part.received_dealers | dealers;
+            part.corrections.clear();
+        }
+        (entry.is_extracted, entry.segment) = (true, Some(segment));
+    } else if entry.dealers.is_none() {
+        entry.active_part_count = entry.active_part_count.max(record.active_part_count);
+    }
+    let spooling = &mut entry.spooling;
+    (spooling.is_loading, spooling.proven_dealers) = (false, record.proven_dealers);
+    spooling.state = if has_arrivals {
+        FileState::Outdated
+    } else {
+        FileState::Current
+    };
+}
