@@ -64,6 +64,7 @@ One file per design decision: the problem, the options, their measurements and w
 - [Late inputs](late-inputs.md)
 - [Audit evidence for files and rows](audit-evidence.md)
 - [Hiding who has skipped an ID](encrypted-skip-flag.md)
+- [One path per result, for backups in any order](one-path-per-result.md)
 - [Wrong clocks](clocks.md)
 
 ## Members

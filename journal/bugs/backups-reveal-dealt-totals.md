@@ -16,3 +16,5 @@ That needs a new snapshot version, which the engine's start and the conversion b
 `a_dealt_result_survives_backups_during_its_conversion` is an expected failure.
 
 **Cost.** With dealt randomness, a backup during the conversion must copy `results/` last.
+
+[One path per result](../one-path-per-result.md) has since replaced the deferred deletion, and closed what remained.

@@ -29,3 +29,5 @@ Neither of the last two helps results that 0.3.0 has released.
 
 **Cost.** For a day after the conversion, the disk has the old snapshots beside the new files, and the log has the key epochs from before the upgrade. A change of the parties
 in that day needs space for them. A job whose file is late keeps its inputs for that much longer.
+
+[One path per result](../one-path-per-result.md) has since replaced the deferred deletion, and closed what remained.

@@ -15,6 +15,7 @@ use serde::{Deserialize, Serialize};
 
 use super::attempt::Attempt;
 use super::certificate::Certificate;
+use super::final_snapshot::split_final_snapshot;
 use super::progress::Position;
 use super::{Assignment, RandomnessSource};
 use crate::preparation::PreparationId;
@@ -235,6 +236,7 @@ pub fn is_result_snapshot(data: &[u8]) -> bool {
 
 /// Returns the compiler version of an encoded snapshot, and the remaining bytes.
 fn decode_prefix(data: &[u8]) -> Option<(u32, &[u8])> {
+    let data = split_final_snapshot(data).map_or(data, |(_, snapshot)| snapshot);
     match data.split_first()? {
         (&(PLAINTEXT_FORMAT_VERSION | FORMAT_VERSION), content) => {
             postcard::take_from_bytes(content).ok()

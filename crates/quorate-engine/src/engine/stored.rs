@@ -1,10 +1,12 @@
 //! The jobs that the engine knows only by their stored snapshots, and which results this party has.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use quorate_api::request::StoredProgress;
 use quorate_component::storage::{BlobName, StoredState};
+use quorate_types::identity::Identity;
 use quorate_types::ids::PlanDigest;
 
 use super::job::{JobState, Summary, get_summary_key};
@@ -26,6 +28,11 @@ pub fn has_result_summary(stored: &StoredState, name: PlanDigest) -> bool {
 }
 
 impl Engine {
+    /// Returns the identity that opens the shares in this party's last snapshots.
+    pub fn get_identity(&self) -> &Arc<Identity> {
+        &self.resources.identity
+    }
+
     /// Returns whether the job of `plan` is started.
     pub fn is_started(&self, plan: PlanDigest) -> bool {
         self.scheduler.get_job(plan).is_some()

@@ -1,7 +1,7 @@
 //! The outputs of the engine's compute tasks.
 
 use bytes::Bytes;
-use quorate_types::ids::{JobDigest, PartyId, PartySet, PlanDigest};
+use quorate_types::ids::{Digest, JobDigest, PartyId, PartySet, PlanDigest};
 
 use super::ResultShares;
 use super::attempt::Attempt;
@@ -41,6 +41,8 @@ pub(crate) enum JobOutput {
     /// The answer to a lagging peer, with the layer of its snapshot if it has one.
     Answer(PartyId, Option<u32>, Body, Bytes),
     Recovery(RecoveryOutput),
+    /// The file of the last snapshot with this digest, and the shares in it.
+    FinalSnapshot(Digest, Bytes, Option<ResultShares>),
     /// The shares of one view of the result, or of all views.
     Shares(Option<usize>, Result<ResultShares, AttemptError>),
 }

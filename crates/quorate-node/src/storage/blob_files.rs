@@ -6,33 +6,30 @@
 use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::Write;
-use std::ops::{Bound, RangeInclusive};
-use std::os::unix::fs::FileExt;
+use std::ops::Bound;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 use std::{fs, io};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
 use quorate_component::storage::{BlobName, ReadError, ReadResult, WriteError};
-use quorate_engine::engine::{is_result_snapshot, list_snapshot_names};
+use quorate_engine::engine::{find_final_plan, is_result_snapshot, list_snapshot_names};
 use quorate_types::ids::{Digest, PlanDigest};
 use rustix::fs::StatVfs;
 
 use super::data_stamp::{DirectoryId, SnapshotListing, get_change_time};
-use super::deferred_snapshots::{DELETION_DELAY, DeferredSnapshots};
 use super::directory_watch::DirectoryWatch;
 use super::error::{StorageError, WithPath, to_write_error};
+use super::result_aliases::{Aliases, is_copy};
 use super::sync_pool::SyncPool;
 use super::{StorageConfig, StorageStatistics, files};
 
 const MAGIC: &[u8; 4] = b"QBLB";
 const BLOB_FORMAT_VERSION: u32 = 1;
-const HEADER_SIZE_BYTES: usize = 40;
-/// The first byte of a snapshot of the releases up to 0.3.0.
-const CONVERTED_SNAPSHOT_VERSIONS: RangeInclusive<u8> = 1..=4;
+pub(super) const HEADER_SIZE_BYTES: usize = 40;
 /// The number of concurrent writes of snapshots, and that of other blobs. They mostly wait for their syncs.
 pub(super) const MAX_WRITE_COUNT: usize = 32;
 /// Each kind of blob has its own directory.
@@ -46,14 +43,14 @@ const BLOB_KINDS: [fn(Digest) -> BlobName; 3] = [
 pub(super) struct StagedBlob {
     path: PathBuf,
     size_bytes: u64,
+    /// The plan whose last snapshot this is, if any.
+    final_plan: Option<PlanDigest>,
 }
 
 /// Blocking operations on blob files. The caller serializes those on each name, except for [`Self::stage_blob`].
 pub(super) struct BlobFiles {
     config: StorageConfig,
-    /// Whether the epoch uses dealt randomness.
-    is_dealt: bool,
-    statistics: Arc<StorageStatistics>,
+    pub statistics: Arc<StorageStatistics>,
     directory_syncs: SyncPool,
     /// In the order of [`BLOB_KINDS`].
     watches: [DirectoryWatch; 3],
@@ -61,15 +58,14 @@ pub(super) struct BlobFiles {
     failed_deletions: Mutex<BTreeSet<BlobName>>,
     /// The temporary files of failed writes that could not be removed.
     undeleted_files: Mutex<Vec<PathBuf>>,
-    /// It stays locked during the removal of such a file, which is not serialized with the operations on its name.
-    deferred_snapshots: Mutex<DeferredSnapshots>,
+    /// It stays locked during a change of such a file, which is not serialized with the operations on its name.
+    pub aliases: Mutex<Aliases>,
 }
 
 impl BlobFiles {
     /// Completes or removes the temporary files of interrupted writes, and lists the blobs.
     pub(super) fn open_directory(
         config: &StorageConfig,
-        is_dealt: bool,
         statistics: Arc<StorageStatistics>,
     ) -> Result<(Self, BTreeSet<BlobName>, SnapshotListing), StorageError> {
         let (mut names, mut change_times) = (BTreeSet::new(), Vec::new());
@@ -104,8 +100,7 @@ impl BlobFiles {
         Ok((
             Self {
                 config: config.clone(),
-                is_dealt,
-                deferred_snapshots: Mutex::new(DeferredSnapshots::new(statistics.clone())),
+                aliases: Mutex::default(),
                 statistics,
                 directory_syncs: SyncPool::new(2 * MAX_WRITE_COUNT).with_path(&directory)?,
                 watches,
@@ -127,17 +122,16 @@ impl BlobFiles {
         let _operation = self.statistics.health.start_operation();
         let path = self.get_path(name);
         let size_bytes = (HEADER_SIZE_BYTES + data.len()) as u64;
-        self.reclaim_space(|| {
-            self.reserve_bytes(
-                size_bytes,
-                get_file_size(&path),
-                self.get_allowance_bytes(name),
-            )
-        })
+        self.reserve_bytes(
+            size_bytes,
+            get_file_size(&path),
+            self.get_allowance_bytes(name, data),
+        )
         .map_err(|error| self.record_write_failure(name, size_bytes, &error))?;
         let staged = StagedBlob {
             path: path.with_extension(format!("{sequence}.{}", files::TEMPORARY_EXTENSION)),
             size_bytes,
+            final_plan: find_final_plan(data),
         };
         let file = files::open_private_file(&staged.path).map_err(|error| {
             self.release_bytes(size_bytes);
@@ -156,18 +150,24 @@ impl BlobFiles {
         staged: Result<StagedBlob, WriteError>,
     ) -> Result<(), WriteError> {
         let _operation = self.statistics.health.start_operation();
-        if matches!(name, BlobName::Checkpoint(_)) && staged.is_ok() {
-            self.deferred_snapshots.lock().remove_snapshot(name);
-        }
         self.failed_deletions.lock().remove(&name);
         let (staged, path, watch) = (staged?, self.get_path(name), self.get_watch(name));
         let old_size_bytes = get_file_size(&path);
-        let rename = |()| watch.run_write(|| fs::rename(&staged.path, &path));
-        if let Err(error) = self.remove_undeleted_files(&path).and_then(rename) {
-            return Err(self.discard_blob(name, staged, &error));
+        let rename = || watch.run_write(|| fs::rename(&staged.path, &path));
+        let outcome = (self.remove_undeleted_files(&path))
+            .and_then(|()| match (name, staged.final_plan) {
+                (BlobName::Checkpoint(_), None) => self.remove_aliases(name),
+                _ => Ok(()),
+            })
+            .and_then(|()| self.replace_path(name, rename));
+        match outcome {
+            Ok(was_link) => self.release_bytes(if was_link { 0 } else { old_size_bytes }),
+            Err(error) => return Err(self.discard_blob(name, staged, &error)),
         }
         watch.record_blob();
-        self.release_bytes(old_size_bytes);
+        if let (BlobName::Checkpoint(name), Some(plan)) = (name, staged.final_plan) {
+            self.link_snapshot(name, plan);
+        }
         (self.statistics.written_bytes).fetch_add(staged.size_bytes, Ordering::Relaxed);
         Ok(())
     }
@@ -176,12 +176,10 @@ impl BlobFiles {
     /// invalid content, because faulty memory may corrupt the copy of an intact file.
     pub(super) fn read_blob(&self, name: BlobName) -> ReadResult {
         let _operation = self.statistics.health.start_operation();
-        if matches!(name, BlobName::Checkpoint(_))
-            && self.deferred_snapshots.lock().contains_snapshot(name)
-        {
+        let first_content = self.read_file(name)?;
+        if self.is_alias(name) {
             return Err(ReadError::Missing);
         }
-        let first_content = self.read_file(name)?;
         self.failed_deletions.lock().remove(&name);
         if let Some(data) = verify_content(name, &first_content) {
             return Ok(data);
@@ -214,78 +212,19 @@ impl BlobFiles {
         }
     }
 
-    /// Deletes a blob, or defers that for a converted PRSS snapshot.
+    /// Deletes a blob. A converted snapshot is replaced with a copy of its result.
     pub(super) fn run_queued_deletion(&self, name: BlobName) {
         let BlobName::Checkpoint(plan) = name else {
             return self.delete_blob(name);
         };
-        // A dealt snapshot of the releases up to 0.3.0 has its masks in plaintext, so t+1 backups of it reveal all totals.
-        if self.is_dealt || !self.defer_deletion(plan) {
+        if self.replace_converted_snapshot(plan).is_none() {
             self.delete_blob(name);
         }
         (self.statistics.pending_snapshot_deletion_count).fetch_sub(1, Ordering::SeqCst);
     }
 
-    /// Defers the deletion of the snapshot `plan` if it was converted within [`DELETION_DELAY`], and returns whether it was.
-    fn defer_deletion(&self, plan: PlanDigest) -> bool {
-        let _operation = self.statistics.health.start_operation();
-        let (name, mut version) = (BlobName::Checkpoint(plan), [0]);
-        let read_version = |file: fs::File| file.read_at(&mut version, HEADER_SIZE_BYTES as u64);
-        if (fs::File::open(self.get_path(name)).and_then(read_version)).is_err()
-            || !CONVERTED_SNAPSHOT_VERSIONS.contains(&version[0])
-        {
-            return false;
-        }
-        // A concurrent deletion of the result either precedes this check, or finds the snapshot.
-        let mut snapshots = self.deferred_snapshots.lock();
-        let delay = list_snapshot_names(plan).into_iter().find_map(|plan| {
-            let metadata = fs::metadata(self.get_path(BlobName::Result(plan))).ok()?;
-            DELETION_DELAY.checked_sub(metadata.modified().ok()?.elapsed().unwrap_or_default())
-        });
-        if let Some(delay) = delay {
-            snapshots.insert_snapshot(name, Instant::now() + delay);
-        }
-        delay.is_some()
-    }
-
-    /// Deletes the deferred snapshot that `select_snapshot` returns. Returns whether there is one.
-    fn delete_deferred_snapshot(
-        &self,
-        select_snapshot: impl FnOnce(&DeferredSnapshots) -> Option<BlobName>,
-    ) -> bool {
-        let mut snapshots = self.deferred_snapshots.lock();
-        let name = select_snapshot(&snapshots);
-        if let Some(name) = name {
-            self.delete_blob(name);
-            snapshots.remove_snapshot(name);
-        }
-        name.is_some()
-    }
-
-    /// Deletes up to `max_count` deferred snapshots whose deadline has passed.
-    pub(super) fn delete_expired_snapshots(&self, max_count: usize) {
-        let find_expired = |snapshots: &DeferredSnapshots| {
-            let (deadline, name) = snapshots.get_first_snapshot()?;
-            (deadline <= Instant::now()).then_some(name)
-        };
-        for _ in 0..max_count {
-            if !self.delete_deferred_snapshot(find_expired) {
-                break;
-            }
-        }
-    }
-
-    /// Runs `operation`. While that lacks space, it deletes a deferred snapshot and repeats it.
-    fn reclaim_space(&self, operation: impl Fn() -> io::Result<()>) -> io::Result<()> {
-        let find_first = |snapshots: &DeferredSnapshots| Some(snapshots.get_first_snapshot()?.1);
-        loop {
-            match operation() {
-                Err(error)
-                    if to_write_error(&error) == WriteError::DiskFull
-                        && self.delete_deferred_snapshot(find_first) => {}
-                outcome => return outcome,
-            }
-        }
+    fn is_alias(&self, name: BlobName) -> bool {
+        !matches!(name, BlobName::Content(_)) && self.aliases.lock().contains_path(name)
     }
 
     /// Deletes a blob. A power loss may undo the deletion.
@@ -322,18 +261,21 @@ impl BlobFiles {
 
     fn remove_file(&self, name: BlobName) -> io::Result<()> {
         let _operation = self.statistics.health.start_operation();
+        if self.is_alias(name) {
+            return Ok(());
+        }
+        self.remove_aliases(name)?;
+        self.release_bytes(self.remove_path(name)?);
+        // The copy of a result may have been written meanwhile.
+        self.remove_aliases(name)
+    }
+
+    /// Removes the file at the path of `name`, and returns its size.
+    pub(super) fn remove_path(&self, name: BlobName) -> io::Result<u64> {
         let path = self.get_path(name);
         let size_bytes = get_file_size(&path);
         (self.get_watch(name)).run_deletion(|| files::remove_if_present(&path))?;
-        self.release_bytes(size_bytes);
-        if let BlobName::Result(plan) = name {
-            for name in list_snapshot_names(plan).map(BlobName::Checkpoint) {
-                self.delete_deferred_snapshot(|snapshots| {
-                    snapshots.contains_snapshot(name).then_some(name)
-                });
-            }
-        }
-        Ok(())
+        Ok(size_bytes)
     }
 
     /// Records whether a blob could be written now. It writes files and reads them back only after a failed write or read,
@@ -377,7 +319,7 @@ impl BlobFiles {
         self.statistics
             .health
             .run_probe(|size_bytes, has_failed_write| {
-                (self.reclaim_space(|| probe(size_bytes, has_failed_write))).map_err(|error| {
+                probe(size_bytes, has_failed_write).map_err(|error| {
                     (self.statistics.health).record_quota_state(is_quota_full.get());
                     to_write_error(&error)
                 })
@@ -466,12 +408,13 @@ impl BlobFiles {
 
     /// Returns how much of the reserve, and beyond the quota, the blob `name` may use. The shares of a result
     /// let the party delete its snapshot and inputs, so a full disk must not refuse them.
-    fn get_allowance_bytes(&self, name: BlobName) -> u64 {
+    fn get_allowance_bytes(&self, name: BlobName, data: &[u8]) -> u64 {
         let has_snapshot = |name| self.get_path(BlobName::Checkpoint(name)).exists();
         match name {
             BlobName::Result(plan) if list_snapshot_names(plan).into_iter().any(has_snapshot) => {
                 self.config.reserve_bytes / 2
             }
+            BlobName::Checkpoint(_) if is_copy(data) => self.config.reserve_bytes / 2,
             _ => 0,
         }
     }
@@ -500,14 +443,14 @@ impl BlobFiles {
     }
 
     /// Saturates, because a file may have been changed by another program.
-    fn release_bytes(&self, size_bytes: u64) {
+    pub(super) fn release_bytes(&self, size_bytes: u64) {
         let subtract = |used_bytes: u64| used_bytes.saturating_sub(size_bytes);
         self.statistics
             .blob_bytes
             .update(Ordering::Relaxed, Ordering::Relaxed, subtract);
     }
 
-    fn get_watch(&self, name: BlobName) -> &DirectoryWatch {
+    pub(super) fn get_watch(&self, name: BlobName) -> &DirectoryWatch {
         &self.watches[match name {
             BlobName::Content(_) => 0,
             BlobName::Checkpoint(_) => 1,
@@ -515,7 +458,7 @@ impl BlobFiles {
         }]
     }
 
-    fn get_path(&self, name: BlobName) -> PathBuf {
+    pub(super) fn get_path(&self, name: BlobName) -> PathBuf {
         let (directory_name, digest) = split_name(name);
         self.config
             .data_directory
@@ -623,7 +566,7 @@ fn build_full_error(message: String) -> io::Error {
     io::Error::new(io::ErrorKind::StorageFull, message)
 }
 
-fn get_file_size(path: &Path) -> u64 {
+pub(super) fn get_file_size(path: &Path) -> u64 {
     fs::metadata(path).map_or(0, |metadata| metadata.len())
 }
 

@@ -19,7 +19,7 @@ use crate::pool::PriorityPool;
 const READ_THREAD_COUNT: usize = 2;
 /// A write is refused while this much data of its kind waits for the disk.
 const MAX_QUEUED_BYTES: usize = 2 << 30;
-/// Each probe repeats this many failed deletions, and performs as many deferred ones.
+/// Each probe repeats this many failed deletions.
 const MAX_REPEATED_DELETION_COUNT: usize = 256;
 
 /// An operation on one blob.
@@ -134,7 +134,6 @@ impl BlobQueue {
         let queue = Arc::clone(self);
         (self.content_writers.pool).spawn_task(0, move || {
             queue.repeat_deletions();
-            (queue.files).delete_expired_snapshots(MAX_REPEATED_DELETION_COUNT);
             queue.files.probe_directory()
         });
     }

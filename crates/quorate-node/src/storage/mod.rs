@@ -5,7 +5,6 @@ mod blob_files;
 mod blob_queue;
 mod compaction;
 mod data_stamp;
-mod deferred_snapshots;
 mod directory_watch;
 mod epochs;
 mod erasure;
@@ -17,6 +16,7 @@ mod owner;
 mod record_log;
 mod record_store;
 mod record_writer;
+mod result_aliases;
 mod spool_files;
 mod state_file;
 mod state_slots;
@@ -124,7 +124,7 @@ pub struct StorageStatistics {
     pub failed_read_count: AtomicU64,
     /// Blobs whose checksum did not match when they were read.
     pub corrupted_blob_count: AtomicU64,
-    /// The deletions of snapshots that are queued or deferred.
+    /// The deletions of snapshots that are queued, and the copies that have replaced converted ones.
     pub pending_snapshot_deletion_count: AtomicU64,
     /// Whether the records are not known to be complete.
     pub is_damaged: AtomicBool,
@@ -178,12 +178,14 @@ impl Storage {
         let (mut record_store, mut stored) =
             RecordStore::open_directory(config, owner, Arc::clone(&statistics))?;
         let (blob_files, blob_names, listing) =
-            BlobFiles::open_directory(config, owner.is_dealt, Arc::clone(&statistics))?;
+            BlobFiles::open_directory(config, Arc::clone(&statistics))?;
         stored.blobs = blob_names;
         record_store.compare_stamp(&listing, &mut stored);
         let (spool, spool_files) =
             SpoolFiles::open_directory(config, Arc::clone(&sink)).with_path(directory)?;
         stored.spool_files = spool_files;
+        let is_restored = stored.has_unchecked_files();
+        blob_files.load_aliases(&mut stored.blobs, is_restored);
         let storage = Self {
             spool,
             records: RecordWriter::start_thread(
@@ -278,7 +280,7 @@ impl Storage {
         self.spool.submit_operation(operation);
     }
 
-    /// Returns whether a deleted snapshot may still be on the disk, for the backups that are in progress.
+    /// Returns whether a backup that is in progress may have a deleted snapshot of a release up to 0.3.0.
     pub fn has_deferred_snapshots(&self) -> bool {
         (self.statistics.pending_snapshot_deletion_count).load(Ordering::SeqCst) > 0
     }

@@ -21,8 +21,6 @@ pub struct StoreOwner {
     pub(super) store: StoreId,
     /// The number of earlier epochs.
     pub(super) epoch_index: usize,
-    /// Whether the epoch uses dealt randomness.
-    pub(super) is_dealt: bool,
 }
 
 impl StoreOwner {
@@ -36,7 +34,6 @@ impl StoreOwner {
                 digest: derive_store_owner(roster, party),
             },
             epoch_index: roster.iter_epochs().count() - 1,
-            is_dealt: roster.get_parameters().is_dealt,
         }
     }
 
@@ -56,7 +53,6 @@ impl From<Digest> for StoreOwner {
                 digest,
             },
             epoch_index: 0,
-            is_dealt: false,
         }
     }
 }

@@ -29,7 +29,7 @@ pub enum PartyEvent {
     Spool(SpoolEvent),
     /// See [`Party::handle_computed`].
     Computed(TaskOutput),
-    /// Whether the disk may still have snapshots that the party has deleted. A backup that copies them needs their keys.
+    /// Whether the disk has converted snapshots, or results from such. A backup that has copied a snapshot needs its keys.
     DeferredSnapshots(bool),
     /// What the process has used so far. It is only reported to clients.
     Usage(Usage),

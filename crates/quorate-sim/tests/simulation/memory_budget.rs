@@ -201,9 +201,9 @@ fn run_series_with_restatements(budget_bytes: usize) {
     assert!(violations.is_empty(), "violations={violations:#?}");
 }
 
-/// The budget admits one report at a time, so the last set still runs at the simulator's timeout for the clients.
+/// The budget admits one report at a time, so the sets end late, and the last may outlast the simulator's timeout for the clients.
 #[test]
-#[should_panic(expected = "late jobs")]
+#[should_panic(expected = "was due and had a quorum")]
 #[ignore = "second tier"]
 fn ten_sets_under_a_small_budget_advance_within_the_time_to_resume() {
     run_series_with_restatements(16 << 10);

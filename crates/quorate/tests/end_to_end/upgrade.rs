@@ -125,7 +125,8 @@ define_archive_tests!(
 /// Such a snapshot has its masks in plaintext, so t+1 backups with it reveal all totals without a key.
 #[test]
 #[ignore = "second tier"]
-fn a_dealt_snapshot_of_0_3_0_leaves_the_disk_after_its_conversion() {
+fn a_dealt_snapshot_of_0_3_0_leaves_the_disk_and_its_result_survives_backups_during_its_conversion()
+{
     let cluster = TestCluster::start_after_setup("", |directory| {
         unpack_cluster("0.3.0-dealt", "ended", directory);
         let cluster = LocalCluster::open_cluster(&directory.join("cluster"), get_executable());
@@ -138,12 +139,25 @@ fn a_dealt_snapshot_of_0_3_0_leaves_the_disk_after_its_conversion() {
         }
     });
     let directory = cluster.get_directory();
-    wait_until("no party has a snapshot", || {
+    // A snapshot of 0.3.0 has a version from 1 to 4 after the header of its blob.
+    let is_old_snapshot = |entry: std::fs::DirEntry| {
+        std::fs::read(entry.path()).map_or(true, |file| !matches!(file.get(40), Some(5..)))
+    };
+    wait_until("no party has a snapshot of 0.3.0", || {
         cluster.get_parties().iter().all(|party| {
             let path = directory.join(format!("{party}/data/checkpoints"));
-            std::fs::read_dir(path).unwrap().next().is_none()
+            !std::fs::read_dir(path)
+                .unwrap()
+                .flatten()
+                .any(is_old_snapshot)
         })
     });
+    // These are backups that have copied `results/` before the conversion, and all else after it.
+    cluster.kill_parties(cluster.get_parties()).unwrap();
+    for party in cluster.get_parties().iter() {
+        std::fs::remove_dir_all(directory.join(format!("{party}/data/results"))).unwrap();
+        cluster.start_party(party).unwrap();
+    }
     check_cluster(&cluster, true);
 }
 

@@ -132,6 +132,9 @@ impl Job {
             JobOutput::Answer(peer, layer, body, payload) => {
                 (self.state.get_channel()).send_catch_up(context, peer, layer, body, payload)
             }
+            JobOutput::FinalSnapshot(digest, file, shares) => {
+                self.state.commit.set_final_snapshot(digest, file, shares)
+            }
             JobOutput::Shares(view, shares) => {
                 let plan = self.state.assignment.plan;
                 match shares {

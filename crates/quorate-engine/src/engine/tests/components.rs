@@ -111,6 +111,19 @@ pub(super) fn build_snapshot(job: &Job, needs_dealers: bool) -> CertifiedSnapsho
     certified
 }
 
+/// Advances `job`, which has just adopted a result, up to the write of that.
+fn start_result_write(job: &mut Job, context: &mut JobContext) {
+    job.advance_state(context);
+    for action in Vec::from_iter(std::iter::from_fn(|| context.outbox.poll_action())) {
+        if let Action::Compute(task) = action
+            && let Output::Job(_, attempt, output) = *(task.run)().0
+        {
+            job.handle_output(context, attempt, output);
+        }
+    }
+    job.advance_state(context);
+}
+
 /// A party fetches a result that it cannot read. The repeated read succeeds while the copy is being written.
 #[test]
 fn job_with_a_committed_result_is_not_idle_during_a_write() {
@@ -128,7 +141,7 @@ fn job_with_a_committed_result_is_not_idle_during_a_write() {
         }
         let source = SnapshotSource::Peer(PartyId(1));
         job.apply_transition(context, Transition::Adopt(source, result.clone().into()));
-        job.advance_state(context);
+        start_result_write(job, context);
         let write =
             std::iter::from_fn(|| context.outbox.poll_action()).find_map(|action| match action {
                 Action::WriteBlob { id, .. } => Some(id),
@@ -168,6 +181,7 @@ fn result_that_becomes_committed_during_a_recomputation_is_reported_once() {
         };
         let source = SnapshotSource::OwnExecution;
         job.apply_transition(context, Transition::Adopt(source, result.clone().into()));
+        start_result_write(job, context);
         assert_eq!(count_commit_events(job, context), 0);
 
         job.apply_transition(context, Transition::Restart(Attempt(1)));

@@ -21,7 +21,6 @@ fn build_owner(epoch_version: u32) -> StoreOwner {
             digest: Digest([7 + epoch_version as u8; 32]),
         },
         epoch_index: epoch_version as usize,
-        is_dealt: false,
     }
 }
 

@@ -1,7 +1,6 @@
 //! Tests of the storage on real files.
 
 mod blobs;
-mod converted_snapshots;
 mod epochs;
 mod health;
 mod new_stores;
@@ -9,6 +8,7 @@ mod overlapping_syncs;
 mod power_loss;
 mod records;
 mod restored_files;
+mod result_aliases;
 mod versions;
 
 use std::path::{Path, PathBuf};

@@ -13,7 +13,6 @@ fn open_store(disk: &Disk, epoch_version: u32, digest_byte: u8) -> (RecordStore,
             digest: Digest([digest_byte; 32]),
         },
         epoch_index: epoch_version as usize,
-        is_dealt: false,
     };
     let config = StorageConfig {
         data_directory: disk.root.path().join(format!("epochs/{digest_byte}")),

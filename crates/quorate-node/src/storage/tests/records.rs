@@ -348,7 +348,7 @@ fn the_log_and_state_formats_match_their_snapshots() {
         .unwrap();
     let digests = [&log_path, &disk.config.state_file]
         .map(|path| format!("{:?}", Digest::from_bytes(&fs::read(path).unwrap())));
-    assert_eq!(digests, ["59e91f68a2f882f6", "7bed3a6747f225bf"]);
+    assert_eq!(digests, ["e2b0e6736092d42a", "2acb8c5b9fce59f2"]);
 }
 
 #[test]

@@ -39,20 +39,20 @@ fn decode_version(mut content: &[u8]) -> u32 {
     header.unwrap().0
 }
 
-/// Releases 0.1.0 and 0.2.0 refuse every version but 1, 0.3.0 those above 2, and 0.4.0 those above 3.
+/// Releases 0.1.0 and 0.2.0 refuse every version but 1, 0.3.0 those above 2, 0.4.0 those above 3, and 0.5.0 those above 4.
 #[test]
 fn files_of_earlier_versions_get_the_current_version_when_they_are_opened() {
-    for version in [1, 2, 3] {
+    for version in [1, 2, 3, 4] {
         let disk = Disk::new();
         write_files(&disk, version);
         for _ in 0..2 {
             let run = disk.open_storage();
             assert_eq!(run.stored.condition, Intact);
             assert_eq!(run.get_record("vote"), Some("a"));
-            assert_eq!(decode_version(&fs::read(disk.get_log_path()).unwrap()), 4);
+            assert_eq!(decode_version(&fs::read(disk.get_log_path()).unwrap()), 5);
             let state = fs::read(&disk.config.state_file).unwrap();
             let versions = Vec::from_iter(state.chunks(SLOT_SIZE_BYTES).map(decode_version));
-            assert_eq!(versions, [4, 4]);
+            assert_eq!(versions, [5, 5]);
         }
     }
 }
@@ -67,7 +67,7 @@ fn a_log_of_version_1_that_cannot_be_rewritten_opens_and_is_rewritten_by_its_nex
     assert_eq!(run.get_record("vote"), Some("a"));
     fs::remove_dir(&obstacle).unwrap();
     run.write_record("other", "b");
-    assert_eq!(decode_version(&fs::read(disk.get_log_path()).unwrap()), 4);
+    assert_eq!(decode_version(&fs::read(disk.get_log_path()).unwrap()), 5);
 }
 
 #[test]

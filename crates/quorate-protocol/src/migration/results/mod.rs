@@ -3,6 +3,8 @@
 //! This module has its own frozen copy of the snapshot formats, the mask labels and the selection of a report's rows,
 //! so the compiler and the engine can change freely. It writes no result: the result store checks and writes the
 //! shares, and a snapshot is deleted once they are settled. A crash at any point therefore repeats a conversion at most.
+//!
+//! A last snapshot of release 0.6.0 or later has its shares. They are read in the same way once its job is archived.
 
 mod exchange;
 mod retained_keys;
@@ -21,9 +23,10 @@ use quorate_api::plan::{JobFailure, Participation, Plan};
 use quorate_circuit::Program;
 use quorate_component::peers::timeouts::{FULL_ANNOUNCEMENT_INTERVAL, RESULT_HOLDER_TIMEOUT};
 use quorate_component::storage::{BlobName, ReadError, ReadResult, StoredState};
-use quorate_engine::engine::{Engine, list_snapshot_names};
+use quorate_engine::engine::{Engine, list_snapshot_names, open_final_shares};
 use quorate_math::{PrssKeys, SharingParameters};
 use quorate_transfer::content::Content;
+use quorate_types::identity::Identity;
 use quorate_types::ids::{Digest, PartyId, PlanDigest};
 use quorate_types::roster::Roster;
 use quorate_types::time::Timestamp;
@@ -55,10 +58,12 @@ struct FinishedJob {
     plan: Arc<Plan>,
     program: Arc<Program>,
     parameters: SharingParameters,
-    /// `None` with dealt randomness.
+    /// `None` with dealt randomness, or if they are deleted.
     keys: Option<Arc<PrssKeys>>,
     /// Whether a peer's snapshot can stand for a missing one.
     may_download: bool,
+    /// The inputs of any other job are kept, so a result that too few parties hold is computed again.
+    is_archived: bool,
 }
 
 enum Step {
@@ -79,6 +84,7 @@ pub(crate) struct Migration {
     pub has_deferred_snapshots: bool,
     next_key_check_at: Timestamp,
     uploads: Uploads,
+    identity: Option<Arc<Identity>>,
 }
 
 impl Migration {
@@ -89,6 +95,7 @@ impl Migration {
     ) -> Self {
         Self {
             retained_keys: RetainedKeys::new(context, (directory, engine), stored),
+            identity: Some(engine.get_identity().clone()),
             ..Self::default()
         }
     }
@@ -232,11 +239,21 @@ impl Migration {
                 self.start_conversion(context, (plan, conversion), true);
                 return true;
             }
+            let identity = self.identity.clone().filter(|_| job.is_archived);
             context.outbox.spawn_task(conversion.priority, move || {
-                ResultOutput::Views(
-                    plan,
-                    job.derive_views(plan, files.values(), None, conversion.run),
-                )
+                let open_shares = |file: &Bytes| open_final_shares(identity.as_ref()?, plan, file);
+                let views = match files.values().find_map(open_shares) {
+                    Some((shares, compiler_version)) => Some(DerivedViews {
+                        snapshot: shares.snapshot,
+                        compiler_version,
+                        layer_count: shares.layer_count,
+                        format: shares.format,
+                        views: shares.views,
+                        run: conversion.run,
+                    }),
+                    None => job.derive_views(plan, files.values(), None, conversion.run),
+                };
+                ResultOutput::Views(plan, views)
             });
         }
         true
@@ -269,26 +286,21 @@ fn load_job(
     let (roster, plan) = (directory.get_roster(), decided.value.clone());
     let parameters = roster.get_parameters();
     // The plan has a snapshot, whether or not the rules of this release would run it.
-    let keys = ((plan.closing.get_key_epoch())
-        .ok_or(JobFailure::Cancelled)
-        .and_then(|epoch| {
-            (directory.find_keys(epoch)).or_else(|failure| {
-                retained_keys
-                    .find_keys(directory, epoch)
-                    .map(Some)
-                    .ok_or(failure)
-            })
-        }))
-    .map_err(|failure| failure.to_string())?;
-    Ok(
-        (parameters.is_dealt || keys.is_some()).then_some(FinishedJob {
-            plan,
-            program,
-            parameters,
-            keys,
-            may_download: Migration::can_exchange_snapshots(roster),
-        }),
-    )
+    let epoch = (plan.closing.get_key_epoch()).ok_or_else(|| JobFailure::Cancelled.to_string())?;
+    let keys = match directory.find_keys(epoch) {
+        Ok(None) if !parameters.is_dealt => return Ok(None),
+        Ok(keys) => keys,
+        // A snapshot with shares needs no keys.
+        Err(_) => retained_keys.find_keys(directory, epoch),
+    };
+    Ok(Some(FinishedJob {
+        plan,
+        program,
+        parameters,
+        is_archived: directory.get_archive().contains_job(id),
+        may_download: keys.is_some() && Migration::can_exchange_snapshots(roster),
+        keys,
+    }))
 }
 
 /// Returns the preparation that release 0.1.0 computed for `plan`, whose masks its stored

@@ -1,10 +1,12 @@
 //! Backups of running parties that begin after the release of a result, and end after the archiving of its job.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use bytes::Bytes;
 use quorate_client::ExportOptions;
 use quorate_component::storage::{ACCEPTED_LOSS_KEY, BlobName, RecordKey, UNCHECKED_FILES_KEY};
+use quorate_protocol::directory::DirectoryConfig;
 use quorate_protocol::message::{DirectoryMessage, Message};
 
 use super::INPUT_DELETION_SECONDS;
@@ -108,7 +110,11 @@ async fn a_result_survives_backups_in_any_order() {
 /// The backups begin 50 s after the release, before any party has written its file, and take `duration_seconds`.
 async fn check_late_file(is_dealt: bool, early_entries: &[Entry], duration_seconds: u64) {
     let parameters = choose_parameters(is_dealt);
-    let cluster = &Cluster::start_with_parameters(parameters, Default::default()).await;
+    let config = DirectoryConfig {
+        key_rotation_period: Some(Duration::from_secs(60)),
+        ..Default::default()
+    };
+    let cluster = &Cluster::start_with_parameters(parameters, config).await;
     let job = cluster.create_job(&build_parameters("job")).await.unwrap();
     let is_about_files = |_, _, message: &Message| {
         matches!(message, Message::Directory(DirectoryMessage::Results(_)))
@@ -142,11 +148,21 @@ async fn a_result_with_a_late_file_survives_backups_that_are_shorter_than_the_ar
     }
 }
 
-/// A known issue: no single path has the result from its release on.
+/// The storage restores the snapshot from an early copy of `results/`, so either order has it.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "its result is lost")]
 async fn a_result_with_a_late_file_survives_backups_of_any_duration() {
-    check_late_file(false, &[Entry::Results], INPUT_DELETION_SECONDS).await;
+    use Entry::*;
+    for is_dealt in [false, true] {
+        for entries in [&[Results, Checkpoints][..], &[Results, Checkpoints, Log]] {
+            check_late_file(is_dealt, entries, INPUT_DELETION_SECONDS).await;
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+#[ignore = "second tier"]
+async fn a_result_with_a_late_file_survives_backups_that_outlast_its_keys() {
+    check_late_file(false, &[Entry::Results, Entry::Checkpoints], 600).await;
 }
 
 #[tokio::test(start_paused = true)]

@@ -2,6 +2,7 @@
 
 use quorate_api::pairwise_keys::PairwiseKeys;
 use quorate_component::storage::BlobName;
+use quorate_types::ids::Digest;
 
 use super::stored_shares::{run_job, start_cluster};
 use crate::cluster::{Cluster, build_parameters, sleep_seconds};
@@ -91,6 +92,10 @@ async fn a_dealt_snapshot_of_version_5_with_plaintext_masks_releases_its_result(
         // Without the inputs and the result files, only the snapshots have the result.
         node.blobs.retain(|name, file| match name {
             BlobName::Checkpoint(_) => {
+                // A last snapshot follows its plan and its shares.
+                let (_, snapshot): ((u8, Digest, &[u8]), _) =
+                    postcard::take_from_bytes(file).unwrap();
+                *file = file.slice_ref(snapshot);
                 assert_eq!(file[0], 6, "the version of a snapshot");
                 let decrypt_masks = |start| Some((start, keys.decrypt_stored(&file[start..])?));
                 let (start, masks) = (0..file.len()).find_map(decrypt_masks).unwrap();

@@ -55,22 +55,3 @@ async fn the_log_has_the_keys_of_converted_snapshots_while_those_are_on_the_disk
         cluster.stop_parties(0..BANK_COUNT);
     }
 }
-
-/// A known issue: the storage does not defer the deletion of a dealt snapshot, whose masks are in plaintext.
-#[tokio::test(start_paused = true)]
-#[ignore = "second tier"]
-#[should_panic(expected = "its result is lost")]
-async fn a_dealt_result_survives_backups_during_its_conversion() {
-    let upgraded = &UpgradedCluster::load_snapshot("0.3.0-dealt", "ended", |_| {});
-    let cluster = &upgraded.cluster;
-    let early_copies = copy_disks(cluster);
-    sleep_seconds(300).await;
-    upgraded.verify_report("finished").await;
-    restore_backups(cluster, early_copies, &[Entry::Results]).await;
-    let job = upgraded.get_job("finished").await;
-    if let Err(error) = cluster.wait_for_result(&job).await {
-        panic!("{error}");
-    }
-    upgraded.verify_report("finished").await;
-    cluster.stop_parties(0..BANK_COUNT);
-}

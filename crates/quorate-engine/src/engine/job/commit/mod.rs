@@ -55,6 +55,7 @@ pub struct Commit {
     /// The view of each requested release. `None` stands for all views, for which no recipient waits.
     waiting_releases: Vec<Option<usize>>,
     next_release_at: Timestamp,
+    final_snapshot: Option<writing::FinalSnapshot>,
     slots: Box<dyn Slots>,
 }
 
@@ -78,6 +79,7 @@ impl Commit {
             waiting_peers: BTreeMap::new(),
             waiting_releases: Vec::new(),
             next_release_at: Timestamp::default(),
+            final_snapshot: None,
             slots,
         }
     }

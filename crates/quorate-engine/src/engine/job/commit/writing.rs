@@ -1,13 +1,16 @@
 //! Writing snapshots to disk behind the computation, and serving them to peers and recipients.
 
+use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use quorate_component::peers::timeouts::{COMMIT_RETRY_DELAY, SLOW_WRITE_DURATION};
 use quorate_component::storage::{BlobName, WriteId};
-use quorate_types::ids::PartyId;
+use quorate_types::ids::{Digest, PartyId};
 use quorate_types::time::Timestamp;
 
 use super::{Commit, Summary, SummaryWrite, get_summary_key};
+use crate::engine::final_snapshot::encode_final_snapshot;
 use crate::engine::job::committee::Committee;
 use crate::engine::job::state::JobView;
 use crate::engine::message::Body;
@@ -15,13 +18,87 @@ use crate::engine::progress::Position;
 use crate::engine::resources::JobContext;
 use crate::engine::round::compute_result_shares;
 use crate::engine::slots::KnownPositions;
+use crate::engine::snapshot::CertifiedSnapshot;
 use crate::engine::task::JobOutput;
-use crate::engine::{EngineEvent, RunStatus};
+use crate::engine::{EngineEvent, ResultShares, RunStatus};
 
 /// A committed result stays in memory for this long after its last use.
 const CACHE_DURATION: Duration = Duration::from_secs(3);
 
+/// What a task has derived from the last snapshot with `digest`.
+pub(super) struct FinalSnapshot {
+    digest: Digest,
+    is_pending: bool,
+    /// Until its write starts.
+    file: Option<Bytes>,
+    /// The shares in the file, which the first releases take.
+    shares: Option<ResultShares>,
+}
+
 impl Commit {
+    /// Returns the file of `certified`. That of a result is built in a task, anew for each write.
+    fn take_file(
+        &mut self,
+        context: &mut JobContext,
+        job: &JobView,
+        certified: &Arc<CertifiedSnapshot>,
+    ) -> Option<Bytes> {
+        let (data, digest) = (
+            certified.disk_form.clone()?,
+            certified.certificate.claim.digest,
+        );
+        if !certified.snapshot.position.is_result {
+            return Some(data);
+        }
+        if let Some(last) = (self.final_snapshot.as_mut())
+            .filter(|last| last.digest == digest && (last.is_pending || last.file.is_some()))
+        {
+            return last.file.take();
+        }
+        let (is_pending, file, shares) = (true, None, None);
+        self.final_snapshot = Some(FinalSnapshot {
+            digest,
+            is_pending,
+            file,
+            shares,
+        });
+        let (assignment, result) = (job.assignment.clone(), certified.snapshot.clone());
+        let identity = context.engine.identity.clone();
+        job.channel.spawn_task(context, move || {
+            // After an error the snapshot is written alone, and the release reports the cause.
+            let shares = compute_result_shares(&assignment, &result, None).ok();
+            let scope = (assignment.plan, assignment.compiler_version);
+            let file = (shares.as_ref())
+                .and_then(|shares| encode_final_snapshot(&identity, scope, shares, &data));
+            JobOutput::FinalSnapshot(digest, file.unwrap_or(data), shares)
+        });
+        None
+    }
+
+    /// Applies the output of the task of [`Self::take_file`].
+    pub(crate) fn set_final_snapshot(
+        &mut self,
+        digest: Digest,
+        file: Bytes,
+        shares: Option<ResultShares>,
+    ) {
+        if let Some(last) = (self.final_snapshot.as_mut()).filter(|last| last.digest == digest) {
+            (last.is_pending, last.file, last.shares) = (false, Some(file), shares);
+        }
+    }
+
+    /// Takes the shares of `view` that were derived for the file of the snapshot with `digest`. A repeated release
+    /// derives them again.
+    fn take_shares(&mut self, digest: Digest, view: usize) -> Option<ResultShares> {
+        let last = (self.final_snapshot.as_mut()).filter(|last| last.digest == digest)?;
+        let shares = last.shares.as_mut()?;
+        let elements = std::mem::take(shares.views.get_mut(view)?);
+        (!elements.is_empty()).then(|| ResultShares {
+            views: vec![elements],
+            ..*shares
+        })
+    }
+
     /// Queues a release for the time at which the result is durable here.
     pub(crate) fn queue_release(&mut self, view: Option<usize>) {
         if !self.waiting_releases.contains(&view) {
@@ -112,7 +189,7 @@ impl Commit {
         if !(is_stored || is_withheld || job.assignment.is_preparation())
             && (is_disk_free || supersedes_write)
             && now >= self.next_write_at
-            && let Some(data) = certified.disk_form.clone()
+            && let Some(data) = self.take_file(context, job, &certified)
         {
             let name = self.slots.start_write(plan, self.committed);
             let id = context.outbox.write_blob(BlobName::Checkpoint(name), data);
@@ -136,13 +213,18 @@ impl Commit {
         }
         if position.is_result && is_stored && !is_withheld && now >= self.next_release_at {
             for view in std::mem::take(&mut self.waiting_releases) {
+                let digest = certified.certificate.claim.digest;
+                if let Some(shares) = view.and_then(|view| self.take_shares(digest, view)) {
+                    context.push_event(EngineEvent::SharesReady { plan, view, shares });
+                    continue;
+                }
                 let (assignment, result) = (job.assignment.clone(), certified.snapshot.clone());
                 job.channel.spawn_task(context, move || {
                     JobOutput::Shares(view, compute_result_shares(&assignment, &result, view))
                 });
             }
             if self.is_result_committed() && now - self.last_used_at > CACHE_DURATION {
-                self.cache = None;
+                (self.cache, self.final_snapshot) = (None, None);
             }
         }
     }
