@@ -52,6 +52,9 @@ pub(crate) struct Exchange<'a, E: Environment> {
     share_senders: PartySet,
     answered_parties: PartySet,
     refusals: BTreeMap<PartyId, Refusal>,
+    /// The parties whose answers the caller has, and that were asked again. Only their refusals count.
+    rechecked_parties: PartySet,
+    recheck_at: Option<Timestamp>,
     unreachable_parties: PartySet,
     relay: Relay,
     /// When a further gateway is requested, unless all parties are dialed.
@@ -88,6 +91,8 @@ impl<'a, E: Environment> Exchange<'a, E> {
             share_senders: PartySet::default(),
             answered_parties: PartySet::default(),
             refusals: BTreeMap::new(),
+            rechecked_parties: PartySet::default(),
+            recheck_at: None,
             unreachable_parties: PartySet::default(),
             relay: Relay::new(client.environment.get_time()),
             deferred_relay_at: None,
@@ -199,7 +204,12 @@ impl<'a, E: Environment> Exchange<'a, E> {
         self.deadline
     }
 
-    pub(crate) fn send_request(&mut self, mut parties: PartySet) {
+    pub(crate) fn send_request(&mut self, parties: PartySet) {
+        self.rechecked_parties = self.rechecked_parties - parties;
+        self.transmit_request(parties);
+    }
+
+    fn transmit_request(&mut self, mut parties: PartySet) {
         self.retried_parties = self.retried_parties - parties;
         self.share_senders = self.share_senders - parties;
         let upload_time = estimate_upload_time(self.client, &self.body);
@@ -259,6 +269,11 @@ impl<'a, E: Environment> Exchange<'a, E> {
 
     /// Discards the answer of `party`, and asks it again after `delay`.
     pub(crate) fn repeat_request(&mut self, party: PartyId, delay: Duration) {
+        self.rechecked_parties = self.rechecked_parties.without_party(party);
+        self.schedule_request(party, delay);
+    }
+
+    fn schedule_request(&mut self, party: PartyId, delay: Duration) {
         if self.dial_at.is_some() {
             self.relay.reset_backoff();
         }
@@ -287,6 +302,7 @@ impl<'a, E: Environment> Exchange<'a, E> {
                 .values()
                 .copied()
                 .chain(self.dial_at)
+                .chain(self.recheck_at)
                 .fold(time.min(self.relay.next_attempt_at), Timestamp::min);
             match self.channel.receive_event(wake_at).await {
                 Some(event) => {
@@ -298,9 +314,41 @@ impl<'a, E: Environment> Exchange<'a, E> {
                 }
                 None if wake_at == time => return Ok(None),
                 None if Some(wake_at) == self.dial_at => self.add_gateway(),
+                None if Some(wake_at) == self.recheck_at => self.recheck_answers(),
                 None if wake_at == self.relay.next_attempt_at => self.relay_request(),
                 None => self.resend_overdue_requests(wake_at),
             }
+        }
+    }
+
+    /// Returns whether `refusal` can supersede the answers that other parties have given before they learned its cause.
+    /// A proposal that one party has confirmed has taken effect, so only the end of its job supersedes that.
+    fn may_supersede_answers(&self, refusal: &Refusal) -> bool {
+        match self.body {
+            RequestBody::CancelJob(..) => matches!(refusal, Refusal::UnknownJob(_)),
+            RequestBody::GetDefinition(_)
+            | RequestBody::GetOccurrence { .. }
+            | RequestBody::GetAmendmentRegister(_)
+            | RequestBody::GetSlot(_)
+            | RequestBody::GetLateSlot(_)
+            | RequestBody::InspectLateSlot(_)
+            | RequestBody::GetNewestInputs(_)
+            | RequestBody::GetStatus(_) => true,
+            _ => false,
+        }
+    }
+
+    /// Asks the parties that have answered again, while others refuse. Otherwise neither side might reach a quorum.
+    fn recheck_answers(&mut self) {
+        let is_superseding = |refusal| self.may_supersede_answers(refusal);
+        self.recheck_at = (self.refusals.values().any(is_superseding))
+            .then(|| self.client.compute_deadline(REFUSAL_RETRY_DELAY));
+        let busy_parties = self.resend_times.keys().chain(self.refusals.keys());
+        let parties = self.answered_parties - busy_parties.copied().collect();
+        if self.recheck_at.is_some() && !parties.is_empty() {
+            self.rechecked_parties = self.rechecked_parties | parties;
+            self.transmit_request(parties);
+            self.relay_request();
         }
     }
 
@@ -321,7 +369,7 @@ impl<'a, E: Environment> Exchange<'a, E> {
             }
         }
         self.repeated_parties = self.repeated_parties | parties;
-        self.send_request(parties);
+        self.transmit_request(parties);
     }
 
     /// Returns the first 2t+1 answers for which `accept` returns a value.
@@ -420,7 +468,7 @@ impl<'a, E: Environment> Exchange<'a, E> {
             ChannelEvent::Connected(party) => {
                 if self.resend_times.contains_key(&party) {
                     self.unreachable_parties = self.unreachable_parties.without_party(party);
-                    self.send_request(PartySet::from_iter([party]));
+                    self.transmit_request(PartySet::from_iter([party]));
                 }
                 self.relay_through_gateway(party);
             }
@@ -428,7 +476,7 @@ impl<'a, E: Environment> Exchange<'a, E> {
             ChannelEvent::Response(party, ResponseBody::Busy | ResponseBody::Moved) => {
                 let delay = BUSY_RETRY_DELAY
                     + estimate_transfer_time(self.body.get_upload_size_bytes() as u64) / 10;
-                self.repeat_request(party, delay);
+                self.schedule_request(party, delay);
             }
             ChannelEvent::Response(party, ResponseBody::Roster(view))
                 if !matches!(self.body, RequestBody::Roster(_)) =>
@@ -445,14 +493,14 @@ impl<'a, E: Environment> Exchange<'a, E> {
                         return Err(ClientError::OutdatedRoster);
                     }
                 }
-                self.repeat_request(party, BUSY_RETRY_DELAY);
+                self.schedule_request(party, BUSY_RETRY_DELAY);
             }
             ChannelEvent::Response(party, ResponseBody::ListNeeded) => {
                 if let Some((_, receivers)) = &mut self.offer
                     && receivers.contains(party)
                 {
                     *receivers = receivers.without_party(party);
-                    self.send_request(PartySet::from_iter([party]));
+                    self.transmit_request(PartySet::from_iter([party]));
                 }
             }
             // A tombstone is final. The parties that answered before it reached them never refuse.
@@ -469,9 +517,12 @@ impl<'a, E: Environment> Exchange<'a, E> {
                         }
                         _ => REFUSAL_RETRY_DELAY + estimate_upload_time(self.client, &self.body),
                     };
-                    self.repeat_request(party, delay);
+                    self.schedule_request(party, delay);
                 } else {
                     self.resend_times.remove(&party);
+                }
+                if self.recheck_at.is_none() && self.may_supersede_answers(&refusal) {
+                    self.recheck_at = Some(self.client.compute_deadline(REFUSAL_RETRY_DELAY));
                 }
                 self.refusals.insert(party, refusal);
                 // An upload needs a quorum. Any other request can take effect through one party,
@@ -486,6 +537,11 @@ impl<'a, E: Environment> Exchange<'a, E> {
                 {
                     return Err(refusal.into());
                 }
+            }
+            ChannelEvent::Response(party, _) if self.rechecked_parties.contains(party) => {
+                self.resend_times.remove(&party);
+                self.refusals.remove(&party);
+                self.answered_parties.insert(party);
             }
             // Further chunks follow, and show that the request has not been lost.
             ChannelEvent::Response(party, answer @ ResponseBody::Content(..)) => {

@@ -64,3 +64,42 @@ async fn an_upload_is_repeated_after_transient_refusals_with_different_causes() 
     let upload = cluster.banks[0].store_input(job, build_values(1), false, cluster.get_deadline());
     (run_with_refusals(cluster, is_selected, &refusals, upload).await).unwrap();
 }
+
+/// Runs `steps`. Parties 0 and 1 answer the first request for which `is_selected` holds, and all others get `refusal`.
+async fn run_with_superseded_answers<T>(
+    cluster: &Cluster,
+    is_selected: fn(&RequestBody) -> bool,
+    refusal: &Refusal,
+    steps: impl Future<Output = T>,
+) -> T {
+    let may_answer = [true, true, false, false].map(Cell::new);
+    let edit_packet = |packet| match &packet {
+        Packet::Request(_, party, request)
+            if is_selected(&request.body) && !may_answer[party.to_index()].take() =>
+        {
+            let (id, body) = (request.id, ResponseBody::Refused(refusal.clone()));
+            vec![Packet::Response(*party, Response { id, body })]
+        }
+        _ => vec![packet],
+    };
+    cluster.run_with_edits(edit_packet, steps).await
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_request_ends_if_its_answers_split_because_the_series_has_ended_meanwhile() {
+    let cluster = &Cluster::start_default().await;
+    let job = &(cluster.create_job(&build_parameters("daily")).await).unwrap();
+    let (id, unknown) = (job.get_id(), Refusal::UnknownJob(job.get_id()));
+    cluster.submit_input(job, 0, 100).await.unwrap();
+    for refusal in [unknown.clone(), Refusal::SeriesEnded(id.clone())] {
+        let is_selected = |body: &_| matches!(body, RequestBody::GetSlot(_));
+        let submission =
+            cluster.banks[0].submit_input(job, build_values(1), true, cluster.get_deadline());
+        let outcome = run_with_superseded_answers(cluster, is_selected, &refusal, submission).await;
+        assert_eq!(get_refusal(outcome), refusal);
+    }
+    let is_selected = |body: &_| matches!(body, RequestBody::CancelJob(..));
+    let cancellation = cluster.desk.cancel_job(&id, cluster.get_deadline());
+    let outcome = run_with_superseded_answers(cluster, is_selected, &unknown, cancellation).await;
+    assert_eq!(get_refusal(outcome), unknown);
+}
