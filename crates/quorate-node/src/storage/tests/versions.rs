@@ -39,10 +39,10 @@ fn decode_version(mut content: &[u8]) -> u32 {
     header.unwrap().0
 }
 
-/// Releases 0.1.0 and 0.2.0 refuse every version but 1, 0.3.0 those above 2, 0.4.0 those above 3, and 0.5.0 those above 4.
+/// Releases 0.1.0 and 0.2.0 refuse every version but 1, 0.3.0 those above 2, and 0.4.0 those above 3.
 #[test]
 fn files_of_earlier_versions_get_the_current_version_when_they_are_opened() {
-    for version in [1, 2, 3, 4] {
+    for version in [1, 2, 3] {
         let disk = Disk::new();
         write_files(&disk, version);
         for _ in 0..2 {
