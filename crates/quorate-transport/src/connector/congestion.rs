@@ -9,7 +9,7 @@ use socket2::SockRef;
 /// Linux's default, CUBIC, shrinks its window at every lost packet (`journal/congestion-control.md`).
 const ALGORITHM: &str = "bbr";
 
-/// Halves its window at a loss. Every Linux kernel has it, and lets every process select it.
+/// Halves its window at a loss. Every Linux kernel has it, but `tcp_allowed_congestion_control` can forbid it.
 const LOSS_BASED_ALGORITHM: &str = "reno";
 /// A few segments per keepalive interval, so that a throttled connection does not count as silent.
 const THROTTLED_BYTES_PER_SECOND: u32 = 4000;

@@ -29,6 +29,8 @@ struct Round {
     started_at: Instant,
     delivered_bytes: u64,
     lost_bytes: u64,
+    /// Whether a router has marked a packet with ECN instead of dropping it, which is never random.
+    is_marked: bool,
     min_round_trip_time: Duration,
 }
 
@@ -38,6 +40,7 @@ impl Round {
             started_at,
             delivered_bytes: 0,
             lost_bytes: 0,
+            is_marked: false,
             min_round_trip_time: Duration::MAX,
         }
     }
@@ -84,7 +87,8 @@ impl DelayController {
             ..
         } = self.round;
         let max_time = path_time + 2 * BATCH_DURATION;
-        let is_congested = self.round.min_round_trip_time > max_time
+        let is_congested = self.round.is_marked
+            || self.round.min_round_trip_time > max_time
             || lost_bytes
                 > MIN_WINDOW_BYTES / 4
                     + (delivered_bytes + lost_bytes) * MAX_RANDOM_LOSS_PERCENT / 100;
@@ -135,9 +139,14 @@ impl Controller for DelayController {
         &mut self,
         _now: Instant,
         _sent_at: Instant,
-        _is_persistent: bool,
+        is_persistent: bool,
         lost_bytes: u64,
     ) {
+        // quinn reports an ECN mark as an event without lost bytes.
+        self.round.is_marked |= lost_bytes == 0;
+        if is_persistent {
+            self.window_bytes = MIN_WINDOW_BYTES;
+        }
         self.round.lost_bytes += lost_bytes;
     }
 
@@ -220,6 +229,26 @@ mod tests {
             f64::from(dropped_count) / f64::from(passed_count + dropped_count),
             queue_time / passed_count,
         )
+    }
+
+    #[test]
+    fn an_ecn_mark_and_persistent_congestion_shrink_the_window() {
+        let measure_window = |event: Option<(bool, u64)>| {
+            let started_at = Instant::now();
+            let mut controller = DelayController::new(started_at, 0);
+            let now = started_at + PATH_TIME;
+            if let Some((is_persistent, lost_bytes)) = event {
+                controller.on_congestion_event(now, started_at, is_persistent, lost_bytes);
+            }
+            controller.record_delivery(now, started_at, 100 * PACKET_BYTES, PATH_TIME);
+            controller.window()
+        };
+        assert_eq!(
+            measure_window(Some((false, PACKET_BYTES))),
+            measure_window(None)
+        );
+        assert!(measure_window(Some((false, 0))) < MIN_INITIAL_WINDOW_BYTES);
+        assert!(measure_window(Some((true, PACKET_BYTES))) < MIN_INITIAL_WINDOW_BYTES);
     }
 
     #[test]

@@ -44,7 +44,10 @@ pub(super) async fn restrain_backlog(
         if control.restraint != previous
             && let Err(error) = set_restraint(socket, control.restraint, uses_bbr)
         {
-            tracing::debug!(%error, restraint = ?control.restraint, "cannot restrain a socket");
+            static WARNING: std::sync::Once = std::sync::Once::new();
+            WARNING.call_once(|| {
+                tracing::warn!(%error, "cannot limit a socket on a slow link; net.ipv4.tcp_allowed_congestion_control must list reno")
+            });
         }
     }
 }
