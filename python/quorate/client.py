@@ -374,6 +374,11 @@ class Client:
         status = self._get_client().get_status(job_id, self._format_timeout(timeout))
         return cast("JobStatus", json.loads(status))
 
+    def get_trace(self, *job_ids: str, timeout: Duration | None = None) -> dict[str, Any]:
+        """Returns where the time of these jobs has gone, as `quorate job trace --json` does."""
+        trace = self._get_client().get_trace(list(job_ids), self._format_timeout(timeout))
+        return cast("dict[str, Any]", json.loads(trace))
+
     def list_jobs(
         self,
         series: str | None = None,

@@ -144,6 +144,15 @@ impl Client {
         )
     }
 
+    fn get_trace(&self, python: Python<'_>, ids: Vec<String>, timeout: &str) -> PyResult<String> {
+        let ids = (ids.iter().map(|id| parse_job_id(id))).collect::<PyResult<Vec<_>>>()?;
+        encode_json(
+            &self.run_operation(python, timeout, async move |client, deadline| {
+                client.get_trace(&ids, deadline).await
+            })?,
+        )
+    }
+
     fn get_program(&self, python: Python<'_>, id: &str, timeout: &str) -> PyResult<Program> {
         let id = parse_job_id(id)?;
         self.run_operation(python, timeout, async move |client, deadline| {

@@ -54,7 +54,9 @@ impl Permission {
             "/v1/organization" | "/v1/cluster" | "/v1/roster" | "/v1/jobs" if is_read => {
                 Self::ReadStatus
             }
-            "" | "/specification" | "/counterparties" | "/program" if is_read => Self::ReadStatus,
+            "" | "/trace" | "/specification" | "/counterparties" | "/program" if is_read => {
+                Self::ReadStatus
+            }
             "/result" | "/changes" | "/results" | "/outputs" | "/v1/audit/export" if is_read => {
                 Self::ReadResults
             }

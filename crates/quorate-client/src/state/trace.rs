@@ -9,7 +9,7 @@ use quorate_api::request::{RequestBody, ResponseBody};
 use quorate_api::trace::{Activity, BankTrace, Milestone, PartyTrace, RunTrace, Usage};
 use quorate_types::ids::{BankId, PartyId};
 use quorate_types::time::Timestamp;
-use serde::{Deserialize, Serialize};
+use serde::Serialize;
 
 use crate::client::Client;
 use crate::error::ClientError;
@@ -18,13 +18,14 @@ use crate::requests::exchange::Exchange;
 use crate::state::status::{GRACE_PERIOD, format_precise_time};
 
 /// What the parties have measured of one or more jobs. All times are seconds since `started_at`.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, utoipa::ToSchema)]
 pub struct JobTrace {
     /// When the first submission reached a party. It is `None` if no party remembers the jobs.
     pub started_at: Option<String>,
     /// When the banks and the parties ended each phase of their last job.
     pub phases: Vec<PhaseTrace>,
     /// The mean time of a started job in each activity, over the parties and jobs.
+    #[schema(value_type = BTreeMap<String, f64>)]
     pub activity_seconds: BTreeMap<Activity, f64>,
     /// The banks that have contacted a party.
     pub banks: Vec<BankTimes>,
@@ -33,7 +34,7 @@ pub struct JobTrace {
 }
 
 /// When the machines ended one phase.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, utoipa::ToSchema)]
 pub struct PhaseTrace {
     /// `inputs_saved`, or a [`Milestone`].
     pub name: String,
@@ -50,7 +51,7 @@ pub struct PhaseTrace {
 }
 
 /// The submissions of one bank.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, utoipa::ToSchema)]
 pub struct BankTimes {
     /// The bank.
     pub name: String,
@@ -61,17 +62,20 @@ pub struct BankTimes {
 }
 
 /// The work of one party.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, utoipa::ToSchema)]
 pub struct PartyTimes {
     /// Its bank.
     pub name: String,
     /// The number of the jobs, or of the reports of sets, that it has started and remembers.
     pub job_count: usize,
     /// When the last of them reached each milestone.
+    #[schema(value_type = BTreeMap<String, f64>)]
     pub milestone_seconds: BTreeMap<Milestone, f64>,
     /// Their mean time in each activity.
+    #[schema(value_type = BTreeMap<String, f64>)]
     pub activity_seconds: BTreeMap<Activity, f64>,
     /// The number of unfinished ones in each activity.
+    #[schema(value_type = BTreeMap<String, usize>)]
     pub current_activities: BTreeMap<Activity, usize>,
     /// Its load until 90% of the banks had saved their inputs.
     pub upload_load: Option<Load>,
@@ -80,7 +84,7 @@ pub struct PartyTimes {
 }
 
 /// What a party's process has used in an interval, for all its jobs.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, utoipa::ToSchema)]
 pub struct Load {
     /// The length of the interval.
     pub seconds: f64,

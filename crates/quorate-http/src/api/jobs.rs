@@ -6,7 +6,7 @@ use axum::http::StatusCode;
 use axum::response::IntoResponse;
 use quorate_client::{
     AmendmentCheck, AmendmentOptions, JobDescription, JobOptions, JobParameters, JobStatus,
-    ListOptions, ListSource, NetworkClient, RestatementOptions,
+    JobTrace, ListOptions, ListSource, NetworkClient, RestatementOptions,
 };
 use quorate_types::time::Timestamp;
 use utoipa_axum::router::OpenApiRouter;
@@ -21,6 +21,7 @@ pub(super) fn build_router() -> OpenApiRouter<ApiState> {
     OpenApiRouter::new()
         .routes(routes!(list_jobs))
         .routes(routes!(create_report, get_job_status))
+        .routes(routes!(get_trace))
         .routes(routes!(get_specification))
         .routes(routes!(get_counterparties))
         .routes(routes!(cancel_job))
@@ -182,6 +183,18 @@ async fn get_job_status(
     Parameters { deadline, .. }: Parameters,
 ) -> Result<Json<JobStatus>, ApiError> {
     Ok(Json(state.client.get_status(&id, deadline).await?))
+}
+
+/// Read where the time of a job has gone
+#[utoipa::path(get, path = "/v1/jobs/{id}/trace", tag = "jobs", params(JobPath, TimeoutQuery), responses(
+    (status = 200, description = "What the reachable parties have measured.", body = JobTrace),
+    ErrorResponses))]
+async fn get_trace(
+    State(state): State<ApiState>,
+    JobPath(id): JobPath,
+    Parameters { deadline, .. }: Parameters,
+) -> Result<Json<JobTrace>, ApiError> {
+    Ok(Json(state.client.get_trace(&[id], deadline).await?))
 }
 
 /// Read what a job computes, and for whom
