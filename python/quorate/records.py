@@ -127,6 +127,8 @@ class JobStatus(TypedDict):
     id: str
     state: Literal["collecting", "running", "paused", "finished", "failed"]
     failure: str | None
+    has_opened: bool
+    has_result: bool
     is_cancelled: bool
     is_end_of_series: bool
     restated_job: str | None

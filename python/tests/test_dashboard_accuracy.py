@@ -1,7 +1,7 @@
 """The dashboard attributes inputs, corrections and reports to the right banks and jobs."""
 
 import re
-from datetime import UTC, datetime
+from datetime import UTC, datetime, timedelta
 
 import pytest
 from dashboard_page import get_detail, get_own_input, open_job, sign_in, submit_restatable_inputs
@@ -233,4 +233,48 @@ def test_a_job_without_a_decided_end_time_has_no_job_time(page, cluster, clients
         row = page.locator("#jobs tr.selected")
         expect(row).to_contain_text("finished")
         expect(row).not_to_contain_text("NaN")
+        page.unroute_all(behavior="ignoreErrors")
+
+
+def test_an_open_job_is_open_on_a_computer_with_a_slow_clock(page, cluster, clients):
+    clients[0].create_report("slow-clock", list(AMOUNTS))
+    page.clock.install(time=datetime.now(UTC) - timedelta(hours=1))
+    with cluster.start_server("bank-04") as server:
+        open_job(page, server, "slow-clock")
+        expect(get_own_input(page, "slow-clock")).to_have_text("not saved yet")
+
+
+def test_a_missed_occurrence_is_shown_while_the_next_one_is_open(page, cluster, clients):
+    desk = clients[0]
+    desk.create_report("adjacent", list(AMOUNTS), every="4s", start_at=datetime.now(UTC))
+    with cluster.start_server("bank-04") as server:
+        open_job(page, server, "adjacent@1")
+        rows = page.locator("#own-inputs tr", has_text="adjacent@")
+        expect(rows.filter(has_text="missed")).to_have_count(1)
+    desk.cancel_job("adjacent")
+
+
+def test_a_link_leads_to_a_set_in_which_another_report_has_failed(page, cluster, clients):
+    desk, *banks = clients
+    for job_id in ["older-set", "newer-set"]:
+        desk.create_report(job_id, list(AMOUNTS), reports=REPORTS[:2])
+        submit_inputs(banks, job_id)
+        desk.get_report(job_id, report="top-1")
+    override_status(page, "newer-set", {"state": "failed", "failure": "top-2 has failed"})
+    with cluster.start_server(RISK_DESK) as server:
+        sign_in(page, server)
+        expect(page.locator("#details h2")).to_contain_text("newer-set")
+        page.unroute_all(behavior="ignoreErrors")
+
+
+def test_a_missing_quorum_of_the_old_parties_is_shown(page, cluster):
+    def add_missing_parties(route):
+        route.fulfill(json=route.fetch().json() | {"missing_old_party_count": 2})
+
+    page.route(re.compile(r"/v1/cluster\?"), add_missing_parties)
+    with cluster.start_server(RISK_DESK) as server:
+        sign_in(page, server)
+        expect(page.locator("#quorum-error")).to_contain_text("before the last change")
+        expect(page.locator("main")).to_contain_text("2 more old parties")
+        expect(page.locator("main")).not_to_contain_text("Jobs can run")
         page.unroute_all(behavior="ignoreErrors")

@@ -513,6 +513,10 @@ pub struct JobView {
     pub state: JobState,
     /// Why it failed.
     pub failure: Option<JobFailure>,
+    /// Whether the party's time has reached `opened_at`.
+    pub has_opened: bool,
+    /// Whether it has finished, or is a failed set with a finished report.
+    pub has_result: bool,
     /// Whether its cancellation has ended its series.
     pub is_end_of_series: bool,
     /// The occurrence that it restates.

@@ -29,17 +29,22 @@ function createStopCard(status, organization) {
 }
 
 function createSummary(status, organization) {
-  const { parties, slack, quorum_size: quorumSize, ready_count: readyCount } = status;
+  const { parties, slack, quorum_size: quorumSize, ready_count: readyCount, missing_old_party_count: missingOldCount } = status;
   const responsiveCount = parties.filter((party) => party.is_responsive).length;
   const slackTone = slack > 0 ? "good" : slack === 0 ? "warning" : "bad";
   const slackNote =
     slack < 0
       ? `Jobs resume with ${formatCount(-slack, "more party", "more parties")}`
       : `${formatCount(slack, "more party", "more parties")} can fail without a pause`;
-  const [state, stateNote] = slack < 0 ? ["No quorum", "As seen from here"] : ["Operational", "Jobs can run"];
+  const [stateTone, state, stateNote] =
+    slack < 0
+      ? ["bad", "No quorum", "As seen from here"]
+      : missingOldCount > 0
+        ? ["bad", "No old quorum", `Jobs from before the change resume with ${formatCount(missingOldCount, "more old party", "more old parties")}`]
+        : ["good", "Operational", "Jobs can run"];
   const responsiveTone = responsiveCount === parties.length ? "good" : "warning";
   return [
-    createCard("state", "Cluster", slack < 0 ? "bad" : "good", state, `${stateNote}; a quorum is ${quorumSize}`),
+    createCard("state", "Cluster", stateTone, state, `${stateNote}; a quorum is ${quorumSize}`),
     createCard("responsive", "Responsive parties", responsiveTone, `${responsiveCount} of ${parties.length}`, `${readyCount} ready`),
     createCard("slack", "Slack", slackTone, String(slack), slackNote),
     createStopCard(status, organization),

@@ -11,10 +11,10 @@ const RECENT_JOB_COUNT = 5;
 const openedIds = new Set();
 
 /** Returns the jobs that collect inputs or have done so since the page was loaded, the newest single jobs,
- * and the newest occurrence of each series. */
+ * and the newest closed occurrence of each series. */
 function listCurrentJobs(jobs) {
-  const series = Map.groupBy(jobs, (job) => getSeriesName(job.id));
-  const isNewestOccurrence = (job) => job.id.includes("@") && series.get(getSeriesName(job.id))[0] === job;
+  const series = Map.groupBy(jobs.filter((job) => job.state !== "collecting"), (job) => getSeriesName(job.id));
+  const isNewestOccurrence = (job) => job.id.includes("@") && series.get(getSeriesName(job.id))?.[0] === job;
   for (const job of jobs) {
     if (job.state === "collecting" && !job.id.includes("@")) openedIds.add(job.id);
   }

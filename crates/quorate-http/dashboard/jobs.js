@@ -5,7 +5,7 @@ import { createBadge, createElement, createJobLink, createTable, formatTime, rep
 
 const STATE_TONES = { collecting: "neutral", running: "active", paused: "warning", finished: "good", failed: "bad" };
 
-export const isAwaitingOpening = (job) => job.state === "collecting" && Date.parse(job.opened_at) > Date.now();
+export const isAwaitingOpening = (job) => job.state === "collecting" && !job.has_opened;
 
 export function createStateBadge(job) {
   if (job.is_cancelled) return createBadge("neutral", job.is_end_of_series ? "ended" : "cancelled");

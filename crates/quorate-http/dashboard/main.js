@@ -52,7 +52,8 @@ function pollCluster(organization) {
     renderCluster(status, organization);
     renderRoster(status?.roster);
     const message = "There is no quorum. Jobs are paused, inputs cannot be saved and reports cannot be loaded.";
-    setText("quorum-error", status?.slack < 0 ? message : "");
+    const oldMessage = "The parties from before the last change have no quorum. The jobs that need their inputs or results are paused.";
+    setText("quorum-error", status?.slack < 0 ? message : status?.missing_old_party_count > 0 ? oldMessage : "");
   });
 }
 

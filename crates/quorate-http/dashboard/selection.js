@@ -3,6 +3,7 @@
 import { buildJobPath, fetchJson } from "./api.js";
 
 export const getSeriesName = (id) => id.split("@")[0];
+const isOriginalResult = (job) => job.has_result && !job.restated_job;
 
 /** Returns the job and the report that the fragment `#ID` or `#ID/REPORT` names. */
 export function readFragment() {
@@ -26,8 +27,7 @@ export class JobSelection {
   /** Returns the status of the selected job, or null if there is no job. `jobs` has only the newest ones.
    * Until `isListComplete`, a later poll may still bring a finished job to select. */
   async findJob(jobs, isListComplete) {
-    const isLatestResult = (job) => job.state === "finished" && !job.restated_job;
-    this.id ||= (jobs.find(isLatestResult) ?? (isListComplete ? jobs[0] : null))?.id ?? "";
+    this.id ||= (jobs.find(isOriginalResult) ?? (isListComplete ? jobs[0] : null))?.id ?? "";
     if (!this.id) return null;
     const job = jobs.find(({ id }) => id === this.id) ?? (await fetchJson(buildJobPath(this.id)));
     this.id = job.id;
@@ -39,7 +39,7 @@ export class JobSelection {
   findRelatedJobs(jobs, job) {
     const isInSeries = ({ id }) => getSeriesName(id) === getSeriesName(job.id);
     const isNewer = (other) => Date.parse(other.opened_at) > Date.parse(job.opened_at);
-    const results = jobs.filter((other) => other.state === "finished" && !other.restated_job);
+    const results = jobs.filter(isOriginalResult);
     return {
       newerJob: results.find((other) => (!this.requestedId || isInSeries(other)) && isNewer(other)),
       lastResult: job.is_cancelled && results.find((other) => isInSeries(other) && !isNewer(other)),

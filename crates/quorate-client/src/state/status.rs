@@ -46,6 +46,10 @@ pub struct JobStatus {
     pub state: JobState,
     /// Why it failed.
     pub failure: Option<String>,
+    /// Whether `opened_at` has passed by the parties' clocks.
+    pub has_opened: bool,
+    /// Whether it has finished, or is a failed set with a finished report.
+    pub has_result: bool,
     /// Whether it failed because its creator cancelled it.
     pub is_cancelled: bool,
     /// Whether that cancellation has ended its series.
@@ -566,6 +570,8 @@ fn merge_views<E: Environment>(
         id: latest.id.clone(),
         state,
         failure: latest.failure.as_ref().map(JobFailure::to_string),
+        has_opened: views.iter().any(|view| view.has_opened),
+        has_result: state == JobState::Finished || (state == JobState::Failed && latest.has_result),
         is_cancelled: latest.failure == Some(JobFailure::Cancelled),
         is_end_of_series: latest.is_end_of_series && id.get_occurrence().is_some(),
         restated_job: latest.restated_job.clone(),
@@ -625,6 +631,8 @@ pub(super) mod tests {
             committed_layer: 0,
             stored_progress: StoredProgress::Layer(0),
             amendment_number: None,
+            has_opened: true,
+            has_result: false,
             is_due_by_clock: false,
             submitters: BankSet::default(),
             committee: (0..member_count).map(PartyId).collect(),

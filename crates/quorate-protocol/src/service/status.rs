@@ -131,6 +131,8 @@ pub(super) fn build_queued_view(
             false => JobState::Paused,
         },
         failure: None,
+        has_opened: job.get_opening_time() <= context.get_wall_time(),
+        has_result: false,
         is_end_of_series: false,
         restated_job: None,
         plan: None,
@@ -273,6 +275,10 @@ pub(super) fn build_archived_view(
         entry.summary.due_at,
         entry.summary.deadline_at,
     );
+    let has_result = entry
+        .list_results()
+        .iter()
+        .any(|other| id.get_report().is_none() || *other == plan);
     let (failure, summary) = (entry.get_failure(id.get_report()).cloned(), entry.summary);
     JobView {
         id: id.clone(),
@@ -280,6 +286,8 @@ pub(super) fn build_archived_view(
             .as_ref()
             .map_or(JobState::Finished, |_| JobState::Failed),
         failure,
+        has_opened: summary.opened_at <= context.get_wall_time(),
+        has_result,
         is_end_of_series: entry.closing.is_end_of_series(),
         restated_job: entry.restated_job,
         plan: Some(plan),
@@ -430,6 +438,11 @@ pub(super) fn build_view(
         id: job.get_id(),
         state,
         failure,
+        has_opened: job.instance.get_opening_time() <= context.get_wall_time(),
+        has_result: state == JobState::Finished
+            || (state == JobState::Failed
+                && (directory.iter_reports(&job.get_id()))
+                    .any(|report| report.has_ended() && report.get_failure().is_none())),
         is_end_of_series: (job.get_decided_closing())
             .is_some_and(|closing| closing.is_end_of_series()),
         restated_job: (job.instance.get_specification().get_restatement())
