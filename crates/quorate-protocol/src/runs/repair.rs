@@ -21,7 +21,7 @@ use super::backlog::Backlog;
 use super::lost_programs::{LostPrograms, end_stored_jobs};
 use crate::context::Context;
 use crate::directory::{CarriedInputs, Directory, Job};
-use crate::inputs::InputGroups;
+use crate::inputs::{InputGroups, ResharedInputs};
 
 const SCAN_INTERVAL: Duration = Duration::from_millis(500);
 /// A party with an empty disk sees every retained job as unended, so a scan has a bound. It applies to the open jobs and
@@ -55,6 +55,8 @@ pub(super) struct RepairOrder {
     jobs: BTreeMap<JobId, UnendedJob>,
     order: BTreeSet<(Rank, JobId)>,
     next_scan_at: Timestamp,
+    /// Whether anything was missing at the last scan, which may thus have found a loss.
+    had_missing_items: bool,
     pub(super) lost_programs: LostPrograms,
 }
 
@@ -131,18 +133,26 @@ impl RepairOrder {
         let mut lost_input_ids = Vec::new();
         if context.now >= self.next_scan_at {
             self.next_scan_at = context.now + SCAN_INTERVAL;
-            self.prioritize_blobs(context, resources, backlog);
+            // Only a missing item can be repaired or lost, so a complete party examines no job.
+            let has_missing_items = resources.content.iter_missing_blobs().next().is_some()
+                || (resources.inputs.get_reshared())
+                    .is_some_and(ResharedInputs::has_unmoved_inputs);
             resources.query_failures(context);
-            for id in Vec::from_iter(self.iter_scanned_ids().cloned()) {
-                self.detect_loss(context, resources, id.clone());
-                lost_input_ids.extend(self.jobs[&id].lost_since.map(|_| id));
+            if std::mem::replace(&mut self.had_missing_items, has_missing_items)
+                || has_missing_items
+            {
+                self.prioritize_blobs(context, resources, backlog);
+                for id in Vec::from_iter(self.iter_scanned_ids().cloned()) {
+                    self.detect_loss(context, resources, id.clone());
+                    lost_input_ids.extend(self.jobs[&id].lost_since.map(|_| id));
+                }
+                end_stored_jobs(context.now, resources, self.iter_scanned_ids());
+                (self.lost_programs).propose_failures(context, resources, self.iter_scanned_ids());
             }
-            let ids = self.iter_scanned_ids();
-            end_stored_jobs(context.now, resources, ids.clone());
-            if !resources.content.has_predecessor() {
-                (ids.clone()).for_each(|id| resources.directory.propose_missing_outcome(id));
+            if resources.inputs.get_reshared().is_some() && !resources.content.has_predecessor() {
+                let ids = self.iter_planned_ids().take(MAX_SCANNED_JOB_COUNT);
+                ids.for_each(|id| resources.directory.propose_missing_outcome(id));
             }
-            self.lost_programs.propose_failures(context, resources, ids);
         }
         lost_input_ids
     }

@@ -272,6 +272,10 @@ impl Runs {
         resources: &mut Resources,
         plan: PlanDigest,
     ) {
+        if resources.results.get_record(plan).is_none() {
+            debug_assert!(false, "the settled result of {plan:?} has no file");
+            return tracing::error!(?plan, "the deletion of a needed snapshot was refused");
+        }
         if let Some(id) = self.get_job_id(plan).cloned() {
             self.hand_over_job(context, resources, &id);
         }

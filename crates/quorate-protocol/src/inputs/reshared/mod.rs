@@ -130,6 +130,11 @@ impl ResharedInputs {
         )
     }
 
+    /// Returns whether a job has an inherited input that has not moved, for any reason.
+    pub(crate) fn has_unmoved_inputs(&self) -> bool {
+        !self.unmoved_headers.is_empty()
+    }
+
     /// Like [`Self::scan_inputs`], without waiting for its interval.
     pub(crate) fn rescan_inputs(
         &mut self,
