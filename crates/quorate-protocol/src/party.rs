@@ -488,8 +488,7 @@ impl Party {
 
     fn send_heartbeat(&mut self, now: Timestamp, peer: PartyId) {
         self.router.set_session(self.forwarding.get_session());
-        let registers = self.components.resources.directory.get_registers();
-        let is_current = registers.has_recovered_decisions() && !registers.is_sealed();
+        let is_current = self.components.resources.directory.is_current();
         let roster_version = is_current.then(|| self.get_roster().get_version());
         self.router.set_roster_version(roster_version);
         let reports = self.router.build_heartbeat(now, peer);

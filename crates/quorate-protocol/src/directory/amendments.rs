@@ -8,6 +8,7 @@
 
 mod cancellation;
 mod catch_up;
+mod proposer;
 mod skipped_queue;
 
 use std::collections::BTreeSet;
@@ -23,14 +24,16 @@ use quorate_types::time::Timestamp;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-pub(crate) use self::cancellation::Cancellation;
+pub(crate) use self::cancellation::{Cancellation, Cancellations};
+pub(crate) use self::catch_up::MissedOccurrences;
 pub(super) use self::catch_up::MissedRange;
+pub(crate) use self::proposer::SeriesProposer;
 pub(super) use self::skipped_queue::SkippedQueue;
 use super::{Directory, Job, JobRegister, JobRegisters};
 
 /// The origin of a proposal.
 #[derive(Clone, Copy)]
-pub(super) enum ProposalKind {
+enum ProposalKind {
     /// A client. One party's proposal suffices.
     Requested,
     /// This party, because of its clock. It takes effect when t+1 parties agree.
@@ -243,20 +246,6 @@ impl Directory {
         )
     }
 
-    /// Proposes `request` for the register at `position` in the chain of `id`.
-    pub(crate) fn propose_request(
-        &mut self,
-        id: &JobId,
-        position: u32,
-        request: &AmendmentRequest,
-    ) {
-        let key = id.to_register_key(JobRegister::Amendment { position });
-        let value = append_version(encode_request(request), self.roster.get_version());
-        if let Err(error) = self.registers.propose_value(key, value.into()) {
-            tracing::warn!(job = %id, %error, "an amendment was refused");
-        }
-    }
-
     /// Returns the most reports that an amendment gives to the last opened occurrence of `series` or a later one.
     pub(crate) fn count_amended_reports(&self, series: &JobId) -> usize {
         let Some((_, last)) = self.iter_occurrences(series).next_back() else {
@@ -363,7 +352,7 @@ impl ChainEnds {
         }
     }
 
-    pub(super) fn propose_end(
+    fn propose_end(
         &mut self,
         registers: &mut Registers,
         instance: &JobInstance,

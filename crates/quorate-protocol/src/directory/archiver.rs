@@ -12,7 +12,7 @@ use quorate_types::time::Timestamp;
 
 use super::announcements::{MAX_ANNOUNCED_ITEM_COUNT, MAX_SCANNED_JOB_COUNT, SCAN_INTERVAL};
 use super::archive::encode_versioned;
-use super::{CarriedInputs, Directory, EndTimes, Job, JobRegisters};
+use super::{Cancellations, CarriedInputs, Directory, EndTimes, Job, JobRegisters};
 use crate::context::Context;
 use quorate_agreement::register::RemovalKind;
 
@@ -93,7 +93,7 @@ impl Archiver {
             // The register could otherwise decide, and a client show, another time than the entry has.
             && EndTimes::new(directory).is_decided(id)
             // An archived job expires by the wall time alone. Only its creator ends it before it is due.
-            && needed_until.is_some_and(|time| time <= wall_time || directory.has_signed_cancellation(job))
+            && needed_until.is_some_and(|time| time <= wall_time || Cancellations::new(directory).has_signed_cancellation(job))
             // The plain ID of a series names an occurrence until the next one opens.
             && successor.is_none_or(|job| job.instance.get_opening_time() <= wall_time)
             && !CarriedInputs::new(directory).is_carry_source(id)

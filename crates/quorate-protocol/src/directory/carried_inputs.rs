@@ -9,7 +9,7 @@ use quorate_engine::decided_plan::Certainty;
 use quorate_types::ids::BankId;
 use quorate_types::time::Timestamp;
 
-use super::{Directory, Job, SavedPolicies, SeriesOutcomes};
+use super::{Directory, Job, MissedOccurrences, SavedPolicies, SeriesOutcomes};
 
 /// The most occurrences that one request passes over.
 const MAX_SCAN_COUNT: usize = 1024;
@@ -65,7 +65,9 @@ impl<'a> CarriedInputs<'a> {
         let id = instance.get_id();
         let (mut current, mut is_plan_missing) = (id.clone(), false);
         let mut last_discarded = None;
-        while let Some(predecessor) = self.directory.find_preceding_job(&current) {
+        while let Some(predecessor) =
+            MissedOccurrences::new(self.directory).find_preceding_job(&current)
+        {
             current = predecessor.get_id();
             if predecessor.get_plan().is_none() && predecessor.missed_range.is_some() {
                 is_plan_missing = true;

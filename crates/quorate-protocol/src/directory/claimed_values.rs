@@ -14,7 +14,7 @@ use quorate_types::time::Timestamp;
 
 use super::closing::EndSupport;
 use super::members::{is_contestable_key, is_roster_key};
-use super::{Directory, GROUP_PREFIX, JobId, JobRegister, JobRegisters};
+use super::{Cancellations, Directory, GROUP_PREFIX, JobId, JobRegister, JobRegisters};
 use crate::context::Context;
 
 /// The variant index of [`SlotValue::Fresh`].
@@ -151,7 +151,7 @@ impl ValueVerifier<'_> {
                                 .keys
                                 .has_known_epoch(&self.directory.registers, key_epoch))
                 }
-                _ => self.directory.verify_cancellation(id, value),
+                _ => Cancellations::new(self.directory).verify_cancellation(id, value),
             },
             JobRegister::Slot { bank, position } => {
                 return self.verify_slot_value((id, bank, position), value, may_end);

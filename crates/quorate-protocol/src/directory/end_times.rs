@@ -162,7 +162,7 @@ impl Directory {
         context: &Context,
         get_result: impl Fn(&Context, PlanDigest) -> Option<(Timestamp, u32)>,
     ) {
-        if context.wall_clock.is_unconfirmed || !self.is_synced() || !self.has_quorum(context) {
+        if context.wall_clock.is_unconfirmed || !self.is_in_contact(context) {
             return;
         }
         for id in std::mem::take(&mut self.end_time_proposals.new_jobs) {

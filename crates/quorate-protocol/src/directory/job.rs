@@ -18,7 +18,7 @@ use quorate_types::ids::{BankId, BankSet, Digest, JobDigest, MemberId};
 use quorate_types::roster::{LiveRoster, Roster};
 use quorate_types::time::Timestamp;
 
-use super::amendments::MissedRange;
+use super::amendments::{AmendmentChain, MissedRange};
 use super::archive::JobRecord;
 use super::closing::{EndSupport, Ends};
 use super::input_refusals::InputRefusals;
@@ -68,7 +68,7 @@ pub(crate) struct Job {
     added_bank_count: usize,
     /// Whether an amendment or an added bank may still replace the job. Until then, it takes no timely input and does not close.
     pub(super) is_amendable: bool,
-    /// See [`super::amendments::AmendmentChain::awaits_banks`].
+    /// See [`AmendmentChain::awaits_banks`].
     pub(super) awaits_banks: bool,
     /// The missed occurrences that include this one. It then takes no input, and closes at once.
     pub(super) missed_range: Option<MissedRange>,
@@ -224,6 +224,16 @@ impl Job {
 
     pub(crate) fn is_amendable(&self) -> bool {
         self.is_amendable
+    }
+
+    pub(super) fn follow_amendments(&mut self, chain: &AmendmentChain) {
+        self.is_amendable = !chain.has_ended || chain.awaits_banks;
+        (self.awaits_banks, self.missed_range) = (chain.awaits_banks, chain.missed_range);
+    }
+
+    /// Returns whether no amendment can replace the job, so that it takes late inputs.
+    pub(crate) fn has_final_definition(&self) -> bool {
+        !self.is_amendable || self.awaits_banks
     }
 
     /// Returns whether an earlier occurrence has declared this one missed.

@@ -15,10 +15,12 @@ use quorate_types::ids::{BankId, encode_value};
 use quorate_types::time::Timestamp;
 use serde::Serialize;
 
-use super::amendments::{AmendmentChain, ProposalKind, encode_closing, read_amendments};
+use super::amendments::{AmendmentChain, encode_closing, read_amendments};
 
 use super::list_changes::InputMaps;
-use super::{Directory, FIRST_ENGINE_INDEX, Job, JobRegister, JobRegisters};
+use super::{
+    Cancellations, Directory, FIRST_ENGINE_INDEX, Job, JobRegister, JobRegisters, MissedOccurrences,
+};
 use crate::context::Context;
 
 impl Directory {
@@ -124,13 +126,14 @@ impl Directory {
         let has_all_votes =
             |job: &Job| job.is_closing() && job.has_ended_slots(Certainty::Probable);
         let is_waiting = |id: &JobId| is_decided || !self.jobs.get(id).is_some_and(has_all_votes);
-        let successors = (id.get_successor().into_iter()).chain(self.list_range_successors(job));
+        let successors = (id.get_successor().into_iter())
+            .chain(MissedOccurrences::new(self).list_range_successors(job));
         let successors = Vec::from_iter(successors.filter(|id| has_closing && is_waiting(id)));
         self.changed_jobs.extend(successors);
         if let Some(plan) = job.get_plan() {
             let slots = if is_archived { &[] } else { job.get_slots() };
             (self.needs).keep_lists(context.now, content, id, (&plan.value, slots));
-            let is_signed = self.has_signed_cancellation(job);
+            let is_signed = Cancellations::new(self).has_signed_cancellation(job);
             if let Some(job) = self.jobs.get_mut(id).filter(|_| !is_archived) {
                 tracing::info!(job = %id, "the plan is decided");
                 job.keep_planned_inputs(context, content, is_signed);
@@ -425,21 +428,6 @@ impl Directory {
         let job = self.jobs.get_mut(id)?;
         job.follow_amendments(&chain);
         Some(())
-    }
-
-    /// Proposes to end the chain of the job `id`, because a client needs its definition to be final.
-    pub(crate) fn request_final_definition(&mut self, id: &JobId) {
-        if let Some(job) = self
-            .jobs
-            .get(id)
-            .filter(|job| job.is_amendable && self.is_synced())
-        {
-            self.chain_ends.propose_end(
-                &mut self.registers,
-                &job.instance,
-                ProposalKind::Requested,
-            );
-        }
     }
 
     /// Checks the terms of every input of `plan`, and returns the maps of those that have another list.

@@ -21,7 +21,6 @@ use quorate_types::time::Timestamp;
 use super::amendments::{AmendmentChain, MissedRange};
 use super::retention::Tombstone;
 use super::{Archive, Directory, Job, JobRegister, JobRegisters, KeyEpochs, Programs};
-use crate::context::Context;
 
 /// How much earlier than its timer tolerance an occurrence accepts inputs, for clock differences.
 const OPENING_TOLERANCE: Duration = Duration::from_secs(5);
@@ -89,25 +88,6 @@ impl Directory {
         self.open_jobs.iter_jobs().map(|id| (id, &self.jobs[id]))
     }
 
-    pub(crate) fn is_synced(&self) -> bool {
-        self.registers.is_synced()
-    }
-
-    /// See [`Registers::has_recovered_decisions`].
-    pub(crate) fn has_recovered_decisions(&self) -> bool {
-        self.registers.has_recovered_decisions()
-    }
-
-    /// See [`super::LogPosition::has_caught_up`].
-    pub(crate) fn has_caught_up(&self, now: Timestamp) -> bool {
-        self.position.has_caught_up(now, &self.registers)
-    }
-
-    /// See [`super::LogPosition::find_known_time`].
-    pub(crate) fn find_known_time(&self, time: Timestamp) -> Option<Timestamp> {
-        self.position.find_known_time(time)
-    }
-
     /// Returns whether the party has synchronized its registers and holds any PRSS keys it needs.
     pub(crate) fn is_ready(&self) -> bool {
         self.registers.is_synced() && self.keys.find_plan_epoch().is_some()
@@ -118,10 +98,6 @@ impl Directory {
         self.is_ready()
             && !self.registers.is_contradicted()
             && !self.registers.needs_unproven_holder(responsive_peers)
-    }
-
-    pub(crate) fn has_quorum(&self, context: &Context) -> bool {
-        context.responsive_peers.len() >= 2 * self.roster.get_parameters().threshold
     }
 
     pub(crate) fn get_definition(&self, id: &JobId) -> Option<Signed<Definition>> {

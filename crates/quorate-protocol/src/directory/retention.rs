@@ -63,7 +63,7 @@ impl Retention {
         let now = context.now;
         let offset = context.wall_clock.offset;
         let has_stepped = std::mem::replace(&mut self.clock_offset, offset).differs_from(offset);
-        if has_stepped || !(directory.is_synced() && directory.has_quorum(context)) {
+        if has_stepped || !directory.is_in_contact(context) {
             self.connected_since = None;
             return None;
         }

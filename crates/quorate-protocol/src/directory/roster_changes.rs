@@ -78,7 +78,7 @@ impl Directory {
 
     /// Returns what the client of `member` lacks beyond `known_version`.
     pub(crate) fn build_roster_answer(&self, member: MemberId, known_version: u32) -> ResponseBody {
-        let list_approvers = |proposed: &_| self.list_awaited_approvers(proposed);
+        let list_approvers = |proposed: &_| super::list_awaited_approvers(self, proposed);
         let view =
             (self.members).build_view(&self.registers, member, known_version, list_approvers);
         ResponseBody::Roster(Box::new(view))

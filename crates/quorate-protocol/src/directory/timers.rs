@@ -4,7 +4,7 @@ use quorate_types::ids::PartyId;
 use quorate_types::time::Timestamp;
 
 use super::deadlines::PassedTimes;
-use super::{Directory, Job, JobId};
+use super::{Directory, Job, JobId, SeriesProposer};
 use crate::context::Context;
 
 impl Directory {
@@ -19,7 +19,7 @@ impl Directory {
         let jobs = ids.iter().map(|id| (id, &self.jobs[id]));
         (self.chain_ends).propose_due_ends(now, &mut self.registers, jobs);
         ids.retain(|id| self.is_cancelled_early(id, &self.jobs[id]));
-        (ids.iter()).for_each(|id| self.request_final_definition(id));
+        (ids.iter()).for_each(|id| SeriesProposer::new(self).request_final_definition(id));
         self.deadlines.announce_deadline(context, &self.open_jobs);
         self.mark_late_jobs(context);
         let jobs = (&mut self.jobs, &self.open_jobs);

@@ -12,7 +12,6 @@ use quorate_api::plan::{Closing, SlotValue};
 use quorate_transfer::content::Content;
 
 use super::{Directory, GROUP_PREFIX, Job, JobId, JobRegister, JobRegisters};
-use crate::context::Context;
 
 /// How much a party knows of the needs of its log. Each level includes the earlier ones.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -38,18 +37,6 @@ impl Directory {
                         .registers
                         .iter_voted_keys()
                         .any(|key| self.may_name_upload(key))))
-    }
-
-    /// Follows the contact with a quorum, and records up to which time the needs are known.
-    pub(crate) fn advance_position(&mut self, context: &mut Context, content: &Content) {
-        let has_quorum = self.has_quorum(context);
-        (self.position).handle_tick(context, &mut self.registers, has_quorum);
-        if self.position.is_sample_due(context.now)
-            && self.is_synced()
-            && self.knows_needs(content, Knowledge::Decided)
-        {
-            self.position.take_sample(context.now, &self.registers);
-        }
     }
 
     /// Yields the jobs whose programs may name tables. An archive entry names those of its job.
@@ -132,6 +119,7 @@ mod tests {
 
     use super::*;
     use crate::action::Outbox;
+    use crate::context::Context;
     use crate::directory::Retention;
     use crate::directory::fixture::*;
     use crate::runs::Resources;

@@ -209,7 +209,7 @@ impl InputSupply {
 }
 
 fn list_inputs(directory: &Directory) -> BTreeMap<Digest, (BankId, SavedInput)> {
-    BTreeMap::from_iter(directory.iter_jobs().flat_map(|job| {
+    BTreeMap::from_iter(directory.get_jobs().values().flat_map(|job| {
         job.iter_saved_inputs().map(|(bank, record)| {
             (
                 record.bundle.header.digest,

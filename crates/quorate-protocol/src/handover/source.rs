@@ -26,7 +26,7 @@ use super::message::{
 use super::outcomes::list_outcomes;
 use super::{layers, results};
 use crate::context::Context;
-use crate::directory::{Directory, REMOVAL_RULES, RetentionSetting};
+use crate::directory::{Directory, REMOVAL_RULES, RetentionSetting, list_awaited_approvers};
 use crate::flag_keys::FlagKeys;
 use crate::resharing::{Dealer, DealerAnswer, Item, Piece};
 use crate::runs::{Resources, Runs};
@@ -248,7 +248,7 @@ impl HandoverSource {
                 let ready_successor = successors.iter().find(|roster| {
                     is_log_copied
                         && self.find_connected_quorum(roster, |_| true).is_some()
-                        && directory.list_awaited_approvers(roster).is_empty()
+                        && list_awaited_approvers(directory, roster).is_empty()
                         && is_decidable(roster)
                 });
                 directory.permit_successor(ready_successor.map(|roster| {

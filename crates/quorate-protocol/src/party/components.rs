@@ -28,8 +28,8 @@ use super::{InvariantViolation, PartyConfig};
 use crate::action::TaskOutput;
 use crate::context::Context;
 use crate::directory::{
-    Announcement, Archiver, Command, Directory, Job, KeyEpochs, Members, ProgramLoader,
-    REMOVAL_RULES, Retention, RetentionPeriod,
+    Announcement, Archiver, Command, Directory, Job, KeyEpochs, LogPosition, Members,
+    ProgramLoader, REMOVAL_RULES, Retention, RetentionPeriod,
 };
 use crate::handover::keys::{build_seal_rules, needs_witnesses, select_proof_requirement};
 use crate::handover::{HandoverSource, HandoverTarget};
@@ -286,7 +286,7 @@ impl Components {
         resources.directory.get_registers_mut().handle_tick(context);
         self.service.handle_tick(context, resources);
         resources.content.handle_tick(context);
-        (resources.directory).advance_position(context, &resources.content);
+        LogPosition::handle_tick(context, &mut resources.directory, &resources.content);
         self.runs.advance_repair(context, resources);
         self.runs.advance_inputs(context, resources);
         resources.directory.handle_tick(context);

@@ -282,7 +282,7 @@ impl Runs {
             directory.mark_changed(self.backlog.record_report(context.now, plan, state));
         }
         directory.mark_changed(self.backlog.expire_jobs(context.now));
-        let may_fill_window = directory.is_synced() && directory.has_quorum(context);
+        let may_fill_window = directory.is_in_contact(context);
         let plans = self.backlog.take_queries(context.now, may_fill_window);
         let peers = context.peers;
         engine.query_plans(context, peers, &plans);

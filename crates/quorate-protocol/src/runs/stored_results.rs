@@ -176,7 +176,7 @@ impl Runs {
         if std::mem::replace(&mut self.incarnation_digest, digest) != digest {
             resources.results.handle_restart(context.now);
         }
-        let has_quorum = directory.is_synced() && directory.has_quorum(context);
+        let has_quorum = directory.is_in_contact(context);
         if has_quorum && context.now >= self.next_result_check_at {
             self.next_result_check_at = context.now + FULL_ANNOUNCEMENT_INTERVAL;
             // The query of a check tells a peer that still computes a plan that its result is final.

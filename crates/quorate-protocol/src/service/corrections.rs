@@ -13,7 +13,7 @@ use quorate_types::time::Timestamp;
 
 use super::reads::{Outcome, read_definition};
 use crate::context::Context;
-use crate::directory::{CarriedInputs, Directory, JobRegister, JobRegisters};
+use crate::directory::{CarriedInputs, Directory, JobRegister, JobRegisters, SeriesProposer};
 use crate::runs::Resources;
 
 /// Returns the definition that `member` has created the series `id` with, once this party knows it.
@@ -66,8 +66,8 @@ pub(super) fn read_amendment_register(
     }
     Ok((directory.find_amendment_register(id))
         .filter(|register| is_register_open(context, directory, register))
-        .filter(|register| !directory.await_earlier_banks(&register.job))
-        .filter(|register| !directory.end_cancelled_chain(&register.job))
+        .filter(|register| !SeriesProposer::new(directory).await_earlier_banks(&register.job))
+        .filter(|register| !SeriesProposer::new(directory).end_cancelled_chain(&register.job))
         .map(|register| ResponseBody::AmendmentRegister(Box::new(register))))
 }
 
@@ -132,7 +132,7 @@ pub(super) fn amend_series(
         }
         first.value.validate_amendment(roster, &definition.value)?;
     }
-    resources.directory.propose_request(id, position, request);
+    SeriesProposer::new(&mut resources.directory).propose_request(id, position, request);
     Ok(None)
 }
 

@@ -12,11 +12,9 @@ use quorate_component::peers::timeouts::ANNOUNCEMENT_LIFETIME;
 use quorate_types::time::Timestamp;
 
 use super::Requester;
-use super::status::{
-    build_archived_view, build_queued_view, build_view, is_progress_unknown, may_be_outdated,
-};
+use super::status::{build_archived_view, build_queued_view, build_view, is_progress_unknown};
 use crate::context::Context;
-use crate::directory::Job;
+use crate::directory::{Job, MissedOccurrences};
 use crate::runs::{Resources, Runs};
 
 /// The monotonic times of the first and of the last copy of each request whose page has inherited jobs.
@@ -54,9 +52,10 @@ impl PageRequests {
         let directory = &resources.directory;
         // An occurrence that has not opened has no result.
         let needs_schedule = matches!(filter.state, StateFilter::Any | StateFilter::Collecting);
-        let is_incomplete = may_be_outdated(directory)
+        let is_incomplete = !directory.is_current()
             || (needs_schedule
-                && directory.lacks_scheduled_occurrence(context.get_wall_time(), filter));
+                && MissedOccurrences::new(directory)
+                    .lacks_scheduled_occurrence(context.get_wall_time(), filter));
         match is_incomplete {
             true => ResponseBody::ProvisionalJobs(views),
             false => ResponseBody::Jobs(views),
@@ -139,7 +138,7 @@ fn list_jobs(
     });
     // A skipped occurrence cannot get a result, so the other filters omit it.
     let queued_jobs = (filter.state == StateFilter::Any && filter.backdated_ends_since.is_none())
-        .then(|| directory.iter_queued_occurrences(filter));
+        .then(|| MissedOccurrences::new(directory).iter_queued_occurrences(filter));
     let queued_views =
         (queued_jobs.into_iter().flatten()).map(|job| build_queued_view(context, directory, &job));
     let views = views.merge_by(queued_views, |left, right| {

@@ -53,7 +53,7 @@ use self::relay::{Relay, forward_request};
 use self::release::Releases;
 pub(crate) use self::release::ViewShare;
 pub(crate) use self::status::{HostStatus, read_status};
-use self::status::{get_party_status, is_unfinished, may_be_outdated};
+use self::status::{get_party_status, is_unfinished};
 use self::trace::Tracer;
 use self::upload::{Uploads, VerifiedUpload};
 use crate::context::Context;
@@ -547,7 +547,7 @@ impl Service {
                 Ok(Some(ResponseBody::Status(mut view))) => {
                     let is_current = !self.host.has_predecessor
                         || runs.add_inherited_progress(resources, &mut view, *received_at);
-                    Ok(match is_current && !may_be_outdated(&resources.directory) {
+                    Ok(match is_current && resources.directory.is_current() {
                         true => Some(ResponseBody::Status(view)),
                         false => (is_current
                             || !runs.expects_inherited_progress(context.now, resources))

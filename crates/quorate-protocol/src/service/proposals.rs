@@ -16,7 +16,7 @@ use super::corrections::{check_restatement, reserve_restatement};
 
 use super::reads::{Outcome, read_definition};
 use crate::context::Context;
-use crate::directory::{Cancellation, Directory, JobRegister};
+use crate::directory::{Cancellation, Cancellations, Directory, JobRegister, SeriesProposer};
 use crate::runs::{Resources, Runs};
 
 /// Checks a creation or an amendment before any party proposes it, so that a refusal is final.
@@ -147,9 +147,9 @@ pub(super) fn cancel_job(
     let Some(ResponseBody::Definition(definition)) = read_definition(directory, id)? else {
         return Ok(None);
     };
-    let may_cancel =
-        definition.signer == member || directory.is_successor(definition.signer, member);
-    if !may_cancel || !directory.has_signed_request(member, id, signature) {
+    let may_cancel = definition.signer == member
+        || Cancellations::new(directory).is_successor(definition.signer, member);
+    if !may_cancel || !Cancellations::new(directory).has_signed_request(member, id, signature) {
         return Err(Refusal::NotCreator(id.clone()));
     }
     let is_series = definition.value.specification.series.is_some();
@@ -158,7 +158,8 @@ pub(super) fn cancel_job(
     let (directory, now) = (&mut resources.directory, context.get_confirmed_time());
     let requested_at = context.wall_clock.offset.to_wall_time(received_at);
     if ends_series
-        && directory.end_lagging_series((requested_at, now), id, cancellation) == Some(true)
+        && SeriesProposer::new(directory).end_lagging_series((requested_at, now), id, cancellation)
+            == Some(true)
     {
         return Ok(Some(ResponseBody::Done));
     }
@@ -198,7 +199,7 @@ pub(super) fn cancel_job(
         Some(Closing::Run { .. }) => Err(Refusal::AlreadyDue(id.clone())),
         None if job.is_amendable() => {
             let id = job.get_id();
-            resources.directory.request_final_definition(&id);
+            SeriesProposer::new(&mut resources.directory).request_final_definition(&id);
             Ok(None)
         }
         // One proposal suffices, so a slow clock would cancel a job that is due.
@@ -227,6 +228,6 @@ fn skip_future_occurrence(
     if context.wall_clock.is_unconfirmed || !directory.has_recovered_decisions() {
         return Ok(Some(ResponseBody::Busy));
     }
-    directory.propose_early_cancellation(id, cancellation);
+    SeriesProposer::new(directory).propose_early_cancellation(id, cancellation);
     Ok(None)
 }

@@ -14,7 +14,9 @@ use quorate_types::roster::Roster;
 
 use super::Requester;
 use crate::context::Context;
-use crate::directory::{CarriedInputs, Directory, Job, JobRegister, JobRegisters, SavedPolicies};
+use crate::directory::{
+    CarriedInputs, Directory, Job, JobRegister, JobRegisters, SavedPolicies, SeriesProposer,
+};
 use crate::runs::Resources;
 
 /// A response, or `None` if the request has to wait for a change of its job.
@@ -170,8 +172,8 @@ pub(super) fn read_slot(
         }
     });
     match is_late {
-        true => resources.directory.request_end_of_amendments(id),
-        false => resources.directory.request_final_definition(id),
+        true => SeriesProposer::new(&mut resources.directory).request_end_of_amendments(id),
+        false => SeriesProposer::new(&mut resources.directory).request_final_definition(id),
     }
     Ok(status.map(|status| ResponseBody::Slot(status.into())))
 }
@@ -195,7 +197,7 @@ pub(super) fn inspect_late_slot(
         approved_version: get_approved_version(directory, member),
         ..SlotStatus::default()
     };
-    let is_current = directory.has_recovered_decisions() && !directory.get_registers().is_sealed();
+    let is_current = directory.is_current();
     Ok(is_current.then(|| ResponseBody::Slot(status.into())))
 }
 

@@ -17,7 +17,7 @@ use quorate_types::time::Timestamp;
 
 use super::reads::{Outcome, read_definition};
 use crate::context::Context;
-use crate::directory::{ArchiveEntry, CarriedInputs, Directory, EndTimes, Job};
+use crate::directory::{ArchiveEntry, CarriedInputs, Directory, EndTimes, Job, MissedOccurrences};
 use crate::inventory::Inventory;
 use crate::runs::{Resources, Runs};
 
@@ -70,21 +70,17 @@ pub(crate) fn read_status(
             id: Some(id.clone()),
             ..JobFilter::default()
         };
-        let view = (directory.iter_queued_occurrences(&filter).next())
-            .map(|job| build_queued_view(context, directory, &job))
-            .or_else(|| build_scheduled_view(context, directory, id));
+        let view = (MissedOccurrences::new(directory)
+            .iter_queued_occurrences(&filter)
+            .next())
+        .map(|job| build_queued_view(context, directory, &job))
+        .or_else(|| build_scheduled_view(context, directory, id));
         return Ok(view.map(|view| ResponseBody::Status(Box::new(view))));
     }
     if job.is_some_and(|job| is_restoring(resources, job)) {
         return Ok(Some(ResponseBody::Busy));
     }
     Ok(job.map(|job| ResponseBody::Status(Box::new(build_view(context, resources, runs, job)))))
-}
-
-/// Returns whether the party may lack decisions that a client has seen: those from before its start, or
-/// those of the next roster epoch.
-pub(super) fn may_be_outdated(directory: &Directory) -> bool {
-    !directory.has_recovered_decisions() || directory.get_registers().is_sealed()
 }
 
 /// Returns whether the party has yet to read a stored snapshot of `job` or of one of its reports.

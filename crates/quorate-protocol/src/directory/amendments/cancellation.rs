@@ -6,15 +6,13 @@
 use itertools::Itertools;
 use quorate_api::job_id::JobId;
 use quorate_api::plan::Closing;
-use quorate_api::specification::JobInstance;
 use quorate_api::statement::JobCancelled;
 use quorate_types::identity::Signature;
-use quorate_types::ids::{MemberId, encode_value};
+use quorate_types::ids::MemberId;
 use quorate_types::roster::Roster;
 use quorate_types::signed::Signed;
 use serde::{Deserialize, Serialize};
 
-use super::ProposalKind;
 use crate::directory::{Directory, Job, JobRegister, JobRegisters};
 
 /// The value of the closing register of a cancelled job. Up to release 0.3.0 it has no signature.
@@ -46,11 +44,20 @@ fn is_successor_in(roster: &Roster, creator: MemberId, member: MemberId) -> bool
     is_removed(roster, creator) && roster.get_bank(member).is_none()
 }
 
-impl Directory {
+/// Verifies who has cancelled a job.
+pub(crate) struct Cancellations<'a> {
+    directory: &'a Directory,
+}
+
+impl<'a> Cancellations<'a> {
+    pub(crate) fn new(directory: &'a Directory) -> Self {
+        Self { directory }
+    }
+
     /// Returns whether the decided closing of `job` is a cancellation with a valid signature.
     pub(in crate::directory) fn has_signed_cancellation(&self, job: &Job) -> bool {
         let id = job.instance.get_id();
-        (self.registers)
+        (self.directory.registers)
             .get_decision(&id.to_register_key(JobRegister::Closing))
             .is_some_and(|value| self.verify_cancellation(&id, value))
     }
@@ -59,7 +66,7 @@ impl Directory {
     /// The value names no signer, so each such member is tried, also one that has been removed since.
     pub(in crate::directory) fn verify_cancellation(&self, id: &JobId, value: &[u8]) -> bool {
         let (Some(definition), Ok(cancellation)) = (
-            self.get_definition(id),
+            self.directory.get_definition(id),
             postcard::from_bytes::<Cancellation>(value),
         ) else {
             return false;
@@ -71,16 +78,16 @@ impl Directory {
             definition.signer,
             id.with_occurrence(id.get_occurrence().filter(|_| !ends_series)),
         );
-        let successors =
-            std::iter::successors(Some(Roster::clone(&self.roster)), Roster::get_parent)
-                .take_while(|roster| is_removed(roster, creator))
-                .flat_map(|roster| {
-                    let members = roster.iter_members().map(|(member, _)| member);
-                    Vec::from_iter(
-                        members.filter(|&member| is_successor_in(&roster, creator, member)),
-                    )
-                })
-                .unique();
+        let successors = std::iter::successors(
+            Some(Roster::clone(&self.directory.roster)),
+            Roster::get_parent,
+        )
+        .take_while(|roster| is_removed(roster, creator))
+        .flat_map(|roster| {
+            let members = roster.iter_members().map(|(member, _)| member);
+            Vec::from_iter(members.filter(|&member| is_successor_in(&roster, creator, member)))
+        })
+        .unique();
         cancellation.has_chain
             && (std::iter::once(creator).chain(successors))
                 .any(|signer| self.has_signed_request(signer, &id, cancellation.signature))
@@ -88,7 +95,7 @@ impl Directory {
 
     /// Returns whether `member` may cancel the jobs of `creator`, which continue after its removal.
     pub(crate) fn is_successor(&self, creator: MemberId, member: MemberId) -> bool {
-        is_successor_in(&self.roster, creator, member)
+        is_successor_in(&self.directory.roster, creator, member)
     }
 
     /// Returns whether `signature` is that of `signer` on the cancellation of the job or series `job`.
@@ -103,9 +110,13 @@ impl Directory {
             value: JobCancelled { job },
             signature,
         };
-        request.verify_stored_signature(&self.roster).is_ok()
+        request
+            .verify_stored_signature(&self.directory.roster)
+            .is_ok()
     }
+}
 
+impl Directory {
     /// Returns the probable or decided closing in the register of `id`, and whether it is decided.
     pub(super) fn find_closing_vote(&self, id: &JobId) -> Option<(Closing, bool)> {
         let key = id.to_register_key(JobRegister::Closing);
@@ -118,26 +129,5 @@ impl Directory {
     pub(crate) fn is_cancelled(&self, id: &JobId) -> bool {
         let vote = self.find_closing_vote(&id.with_report(None));
         matches!(vote, Some((Closing::Cancelled { .. }, true)))
-    }
-
-    /// Proposes to cancel the occurrence `id`, unless its closing has a proposal.
-    pub(crate) fn propose_early_cancellation(&mut self, id: &JobId, cancellation: &Cancellation) {
-        let key = id.to_register_key(JobRegister::Closing);
-        if self.find_closing_vote(id).is_none() && !self.registers.has_own_value(&key) {
-            let value = encode_value(cancellation);
-            if let Err(error) = self.registers.propose_value(key, value.into()) {
-                tracing::warn!(job = %id, %error, "a cancellation was refused");
-            }
-        }
-    }
-
-    /// Proposes to end the chain of `instance` if that is cancelled, and returns whether it is.
-    /// All earlier chains must have ended.
-    pub(crate) fn end_cancelled_chain(&mut self, instance: &JobInstance) -> bool {
-        let is_cancelled = self.is_cancelled(&instance.get_id());
-        if is_cancelled {
-            (self.chain_ends).propose_end(&mut self.registers, instance, ProposalKind::Requested);
-        }
-        is_cancelled
     }
 }

@@ -14,7 +14,7 @@ use quorate_api::specification::JobInstance;
 use quorate_types::ids::encode_value;
 use quorate_types::time::Timestamp;
 
-use super::{AmendmentChain, Cancellation, append_version, split_version};
+use super::{AmendmentChain, append_version, split_version};
 use crate::directory::{Directory, Job};
 
 /// The most skipped occurrences of one range that are decided at once.
@@ -65,12 +65,22 @@ impl MissedRange {
     }
 }
 
-impl Directory {
+/// Finds the occurrences of a missed range, and which of them may open.
+#[derive(Clone, Copy)]
+pub(crate) struct MissedOccurrences<'a> {
+    pub(super) directory: &'a Directory,
+}
+
+impl<'a> MissedOccurrences<'a> {
+    pub(crate) fn new(directory: &'a Directory) -> Self {
+        Self { directory }
+    }
+
     /// Returns the predecessor of `id`. If that is skipped and has not opened, returns the last
     /// occurrence of its range that has.
-    pub(in crate::directory) fn find_preceding_job(&self, id: &JobId) -> Option<&Job> {
+    pub(in crate::directory) fn find_preceding_job(&self, id: &JobId) -> Option<&'a Job> {
         let predecessor = id.get_predecessor()?;
-        self.find_latest_job(&predecessor).filter(|job| {
+        self.directory.find_latest_job(&predecessor).filter(|job| {
             let last = (job.missed_range.map(|range| range.last)).or(job.instance.occurrence);
             predecessor.get_occurrence() <= last
         })
@@ -83,7 +93,7 @@ impl Directory {
             return Vec::new();
         };
         let last = job.get_id().with_occurrence(Some(range.last));
-        let opened = self.find_latest_job(&last).map(Job::get_id);
+        let opened = self.directory.find_latest_job(&last).map(Job::get_id);
         (opened.iter().chain([&last]))
             .filter_map(JobId::get_successor)
             .collect()
@@ -102,15 +112,18 @@ impl Directory {
         }
         let window = id.with_occurrence(Some(range.first))..id.clone();
         Some(job.get_id()) == id.get_predecessor()
-            && (self.precedes_unopened_job(id, range.last)
-                || (self.open_jobs.count_jobs(window) < MAX_WINDOW_COUNT
+            && (self.directory.precedes_unopened_job(id, range.last)
+                || (self.directory.open_jobs.count_jobs(window) < MAX_WINDOW_COUNT
                     && self.has_window_capacity()))
     }
 
     /// Returns whether the skipped jobs of all series are below [`MAX_WINDOW_SLOT_COUNT`].
     pub(super) fn has_window_capacity(&self) -> bool {
-        let jobs = self.iter_open_jobs().filter(|(_, job)| job.is_skipped());
-        jobs.count() * self.roster.get_bank_count() < MAX_WINDOW_SLOT_COUNT
+        let jobs = self
+            .directory
+            .iter_open_jobs()
+            .filter(|(_, job)| job.is_skipped());
+        jobs.count() * self.directory.roster.get_bank_count() < MAX_WINDOW_SLOT_COUNT
     }
 
     /// Returns whether an occurrence with the ID and within the times of `filter` has opened by its schedule at
@@ -141,52 +154,13 @@ impl Directory {
                     && series
                         .as_ref()
                         .is_none_or(|series| *series == id.with_occurrence(None))
-                    && self.iter_occurrences(id).next_back()?.0 == id
-                    && !self.has_series_ended(id)
+                    && self.directory.iter_occurrences(id).next_back()?.0 == id
+                    && !self.directory.has_series_ended(id)
                     && (first..=first.saturating_add(1)).any(is_missing),
             )
         };
-        self.iter_open_jobs()
+        self.directory
+            .iter_open_jobs()
             .any(|entry| is_lagging(entry) == Some(true))
-    }
-
-    /// Proposes to end the series `id` with its first occurrence that is not due at the wall time `now`, if
-    /// that should have opened but has not. If the chains lag too, the successor of the first undecided one
-    /// ends the series, unless it was already due at `requested_at`. Returns whether such an end is decided.
-    pub(crate) fn end_lagging_series(
-        &mut self,
-        (requested_at, now): (Timestamp, Timestamp),
-        id: &JobId,
-        cancellation: &Cancellation,
-    ) -> Option<bool> {
-        // An archived job has no chain, and need not know its range.
-        let (_, last) = (self.iter_occurrences(id).next_back())
-            .filter(|(id, _)| !self.archive.contains_job(id))?;
-        let current = last.instance.definition.value.find_occurrence(now);
-        if current <= last.instance.occurrence
-            || self.has_series_ended(id)
-            || !self.has_recovered_decisions()
-        {
-            return None;
-        }
-        let chains = Vec::from_iter(self.iter_chains(last));
-        let ends = (chains.iter().map(|(instance, _)| instance.get_id()))
-            .flat_map(|id| id.get_successor().into_iter().chain([id]))
-            .filter_map(|id| self.find_closing_vote(&id))
-            .filter(|(closing, _)| closing.is_end_of_series());
-        if let Some(is_decided) = ends.map(|(_, is_decided)| is_decided).max() {
-            return Some(is_decided);
-        }
-        let mut successor = chains.last()?.0.clone();
-        successor.occurrence = Some(successor.occurrence?.checked_add(1)?);
-        let mut candidates = (chains.iter().skip(1))
-            .filter(|(_, chain)| chain.missed_range.is_none())
-            .map(|(instance, _)| instance)
-            .chain([&successor]);
-        let is_timely = |instance: &&JobInstance| now < instance.get_deadline();
-        let target = (candidates.find(is_timely))
-            .or((requested_at < successor.get_deadline()).then_some(&successor))?;
-        self.propose_early_cancellation(&target.get_id(), cancellation);
-        Some(false)
     }
 }

@@ -15,7 +15,7 @@ use quorate_circuit::report::MAX_REPORT_COUNT;
 use quorate_types::signed::Signed;
 use quorate_types::time::Timestamp;
 
-use super::MissedRange;
+use super::{MissedOccurrences, MissedRange};
 use crate::context::Context;
 use crate::directory::{Directory, Job, JobRegister, JobRegisters};
 
@@ -53,8 +53,9 @@ impl SkippedQueue {
 impl Directory {
     /// Returns whether the occurrence `id` opens at the monotonic time `now`. Queues a skipped one that does not.
     pub(in crate::directory) fn admit_occurrence(&mut self, now: Timestamp, id: &JobId) -> bool {
-        let can_open = self.is_chain_continued(id) || self.can_open_early(id);
-        let Some(range) = self.find_limited_range(id) else {
+        let can_open =
+            self.is_chain_continued(id) || MissedOccurrences::new(self).can_open_early(id);
+        let Some(range) = MissedOccurrences::new(self).find_limited_range(id) else {
             return can_open;
         };
         let key = id.to_register_key(JobRegister::Closing);
@@ -68,8 +69,9 @@ impl Directory {
             self.skipped_queue.ranges.insert(id.clone(), range);
             return false;
         }
-        let slot_count =
-            (1 + self.estimate_report_count(id, &range.0.value)) * self.roster.get_bank_count();
+        let slot_count = (1 + MissedOccurrences::new(self)
+            .estimate_report_count(id, &range.0.value))
+            * self.roster.get_bank_count();
         let queue = &mut self.skipped_queue;
         let earliest = Timestamp::default() + (now - (Timestamp::default() + MAX_BURST_DURATION));
         queue.next_opening_at = queue.next_opening_at.clamp(earliest, now)
@@ -81,7 +83,7 @@ impl Directory {
     /// Continues the range that has opened the fewest occurrences, if the limits allow it.
     pub(crate) fn advance_skipped_queue(&mut self, context: &Context) {
         let mut ranges = std::mem::take(&mut self.skipped_queue.ranges);
-        ranges.retain(|id, _| self.is_unopened(id));
+        ranges.retain(|id, _| MissedOccurrences::new(self).is_unopened(id));
         // A sealed epoch closes no occurrence, so its limits would never admit another.
         for (id, (_, range)) in &ranges {
             if self.precedes_unopened_job(id, range.last) {
@@ -89,28 +91,31 @@ impl Directory {
             }
         }
         if !ranges.is_empty() && self.skipped_queue.has_capacity(context.now) {
-            let has_window_capacity = self.has_window_capacity();
+            let has_window_capacity = MissedOccurrences::new(self).has_window_capacity();
             let next_id = (ranges.iter())
                 .sorted_by_key(|(id, (_, range))| Some(id.get_occurrence()? - range.first))
                 .map(|(id, _)| id)
                 .find(|id| {
-                    self.is_chain_continued(id) || (has_window_capacity && self.can_open_early(id))
+                    self.is_chain_continued(id)
+                        || (has_window_capacity && MissedOccurrences::new(self).can_open_early(id))
                 });
             self.changed_jobs.extend(next_id.cloned());
         }
         self.skipped_queue.ranges = ranges;
     }
+}
 
+impl<'a> MissedOccurrences<'a> {
     /// Returns the unopened skipped occurrences with the ID and within the times of `filter`, in the order of a page.
-    pub(crate) fn iter_queued_occurrences<'a>(
-        &'a self,
+    pub(crate) fn iter_queued_occurrences(
+        self,
         filter: &'a JobFilter,
     ) -> impl Iterator<Item = JobInstance> + 'a {
         let selected_series = filter.id.as_ref().map(|id| id.with_occurrence(None));
         let selected_number = filter.id.as_ref().and_then(JobId::get_occurrence);
         let after = filter.after.as_ref().map(|(time, _)| *time);
         let end_time = filter.until.into_iter().chain(after).min();
-        (self.skipped_queue.ranges.iter())
+        (self.directory.skipped_queue.ranges.iter())
             .filter(move |(id, _)| {
                 (selected_series.as_ref()).is_none_or(|series| *series == id.with_occurrence(None))
             })
@@ -125,13 +130,13 @@ impl Directory {
                 let numbers = first.into_iter().flatten().fold(range.first, u32::max)
                     ..=last.into_iter().flatten().fold(range.last, u32::min);
                 (numbers.rev().map(Some))
-                    .filter(|&occurrence| self.is_unopened(&id.with_occurrence(occurrence)))
+                    .filter(move |&occurrence| self.is_unopened(&id.with_occurrence(occurrence)))
                     .map(|occurrence| JobInstance {
                         definition: definition.clone(),
                         occurrence,
                     })
                     .map(|job| ((Reverse(job.get_opening_time()), job.get_id()), job))
-                    .filter(|((time, id), _)| filter.is_in_range(time.0, id))
+                    .filter(move |((time, id), _)| filter.is_in_range(time.0, id))
             })
             .kmerge_by(|left, right| left.0 < right.0)
             // Archive entries that arrive out of order split a range.
@@ -140,17 +145,19 @@ impl Directory {
     }
 
     fn is_unopened(&self, id: &JobId) -> bool {
-        !self.jobs.contains_key(id)
-            && !self.archive.contains_job(id)
-            && self.check_not_deleted(id).is_ok()
+        !self.directory.jobs.contains_key(id)
+            && !self.directory.archive.contains_job(id)
+            && self.directory.check_not_deleted(id).is_ok()
     }
 
     /// Returns the definition and the range of `id`, if it is skipped and its predecessor has opened. The
     /// first three of a range have no limit, because the occurrence after the range waits for them.
     fn find_limited_range(&self, id: &JobId) -> Option<(Signed<Definition>, MissedRange)> {
-        let has_opened = |id: &JobId| self.jobs.contains_key(id) || self.find_closing(id).is_some();
+        let has_opened = |id: &JobId| {
+            self.directory.jobs.contains_key(id) || self.directory.find_closing(id).is_some()
+        };
         id.get_predecessor().filter(has_opened)?;
-        let (definition, range) = self.find_inheritance(id)?;
+        let (definition, range) = self.directory.find_inheritance(id)?;
         let range = range?;
         let numbers = range.first.checked_add(3)?..=range.last;
         (numbers.contains(&id.get_occurrence()?)).then_some((definition, range))
@@ -159,7 +166,7 @@ impl Directory {
     /// Returns the number of reports that `definition` gives the occurrence `id`, or an upper bound.
     fn estimate_report_count(&self, id: &JobId, definition: &Definition) -> usize {
         let program = definition.specification.program;
-        (self.iter_occurrences(id))
+        (self.directory.iter_occurrences(id))
             .find(|(_, job)| job.is_program_known() && job.get_program_blob() == program)
             .map_or(MAX_REPORT_COUNT, |(_, job)| {
                 job.get_report_set().map_or(0, |set| set.reports.len())

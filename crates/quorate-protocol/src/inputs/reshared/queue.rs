@@ -12,7 +12,7 @@ use quorate_types::signed::Signed;
 use quorate_types::time::Timestamp;
 
 use crate::context::Context;
-use crate::directory::{Directory, NeededInput, build_drop_key};
+use crate::directory::{Directory, ReadableInput, build_drop_key, list_readable_inputs};
 
 /// No further input starts to move while those in progress have this size.
 const WINDOW_BYTES: usize = 16 << 20;
@@ -34,13 +34,13 @@ pub(super) enum MoveState {
 }
 
 struct QueuedInput {
-    need: NeededInput,
+    need: ReadableInput,
     /// Whether it was in the window while no input made progress.
     is_stalled: bool,
     is_denied: bool,
     /// Whether its bank's client has waited for its receipt.
     is_requested: bool,
-    /// See [`NeededInput::awaits_approval`].
+    /// See [`ReadableInput::awaits_approval`].
     awaits_approval: bool,
     /// Whether the register of [`build_drop_key`] is decided.
     is_drop_decided: bool,
@@ -56,7 +56,7 @@ impl QueuedInput {
 }
 
 /// Returns whether the change to `successor` erases the input of `need` if its bank does not approve.
-fn is_dropped_by(need: &NeededInput, successor: &Roster) -> bool {
+fn is_dropped_by(need: &ReadableInput, successor: &Roster) -> bool {
     !need.awaits_approval(successor) || !successor.get_banks().contains(need.bank)
 }
 
@@ -93,11 +93,12 @@ impl MoveQueue {
         let first_roster = roster.get_ancestor(roster.get_epoch_version());
         // A decided change is signed only after the retirement, which must not wait for what that change erases.
         let successor = members.find_decided_successor();
-        let is_dropped_next = |need: &NeededInput| {
+        let is_dropped_next = |need: &ReadableInput| {
             (successor.as_ref()).is_some_and(|roster| is_dropped_by(need, roster))
         };
         let previous_inputs = std::mem::take(&mut self.inputs);
-        for (header, need) in directory.list_needed_inputs(context.get_confirmed_time(), is_unmoved)
+        for (header, need) in
+            list_readable_inputs(directory, context.get_confirmed_time(), is_unmoved)
         {
             let previous = previous_inputs.get(&header);
             let input = QueuedInput {
@@ -190,7 +191,7 @@ impl MoveQueue {
         })
     }
 
-    fn iter_awaited_inputs(&self) -> impl Iterator<Item = &NeededInput> {
+    fn iter_awaited_inputs(&self) -> impl Iterator<Item = &ReadableInput> {
         self.inputs.iter().filter_map(|(&header, input)| {
             (input.awaits_approval
                 && matches!(self.get_state(header), Some(MoveState::Unapproved { .. })))
@@ -271,7 +272,7 @@ mod tests {
         let mut queue = MoveQueue::default();
         for header in (0..10).map(|byte| Digest([byte; 32])) {
             let (bank, urgency) = (BankId(0), Urgency::LOWEST);
-            let need = NeededInput {
+            let need = ReadableInput {
                 bank,
                 urgency,
                 is_overdue: false,
