@@ -72,15 +72,22 @@ async fn run_with_superseded_answers<T>(
     refusal: &Refusal,
     steps: impl Future<Output = T>,
 ) -> T {
-    let may_answer = [true, true, false, false].map(Cell::new);
-    let edit_packet = |packet| match &packet {
-        Packet::Request(_, party, request)
-            if is_selected(&request.body) && !may_answer[party.to_index()].take() =>
-        {
-            let (id, body) = (request.id, ResponseBody::Refused(refusal.clone()));
-            vec![Packet::Response(*party, Response { id, body })]
+    let (may_answer, request_id) = ([true, true, false, false].map(Cell::new), Cell::new(None));
+    let edit_packet = |packet| {
+        match &packet {
+            Packet::Request(_, party, request) if is_selected(&request.body) => {
+                request_id.set(Some(request.id));
+                if !may_answer[party.to_index()].get() {
+                    let (id, body) = (request.id, ResponseBody::Refused(refusal.clone()));
+                    return vec![Packet::Response(*party, Response { id, body })];
+                }
+            }
+            Packet::Response(party, response) if Some(response.id) == request_id.get() => {
+                may_answer[party.to_index()].set(false)
+            }
+            _ => {}
         }
-        _ => vec![packet],
+        vec![packet]
     };
     cluster.run_with_edits(edit_packet, steps).await
 }
