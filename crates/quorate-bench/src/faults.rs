@@ -13,11 +13,11 @@ use crate::rolling_restart::restart_in_turn;
 use crate::usage::Usage;
 
 pub const SLOW_LINK_MBIT: f64 = 10.0;
-const KILL_DELAY: Duration = Duration::from_secs(2);
-const RESTART_DELAY: Duration = Duration::from_secs(5);
-const FREEZE_DURATION: Duration = Duration::from_secs(2);
-const FREEZE_STEP: Duration = Duration::from_millis(100);
-const FREEZE_PROBABILITY: f64 = 0.01;
+pub const KILL_DELAY: Duration = Duration::from_secs(2);
+pub const RESTART_DELAY: Duration = Duration::from_secs(5);
+pub const FREEZE_DURATION: Duration = Duration::from_secs(2);
+pub const FREEZE_STEP: Duration = Duration::from_millis(100);
+pub const FREEZE_PROBABILITY: f64 = 0.01;
 
 /// How a party becomes unresponsive.
 #[derive(Clone, Copy, Debug)]

@@ -3,9 +3,9 @@
 mod chaos;
 mod clients;
 mod committees;
-mod deployment;
 mod faults;
 mod floors;
+mod hosts;
 mod hourly;
 mod hundred;
 mod jobs;
@@ -41,9 +41,7 @@ async fn main() -> anyhow::Result<ExitCode> {
         .parties
         .or(options.scenario.get_default_party_count());
     let summary = match options.scenario {
-        _ if let Some(directory) = &options.client_directory => {
-            deployment::run_burst(&options, directory).await?
-        }
+        Scenario::Hosts => hosts::run_host(&options).await?,
         Scenario::Chaos => chaos::run_chaos(&options).await?,
         Scenario::Hourly
         | Scenario::HourlyFaults
@@ -52,6 +50,7 @@ async fn main() -> anyhow::Result<ExitCode> {
         | Scenario::SlowDisk
         | Scenario::Overload
         | Scenario::Lossy
+        | Scenario::Uneven
         | Scenario::HourlySet => hourly::run_hourly(&options).await?,
         Scenario::RosterChange => roster_change::run_roster_change(&options).await?,
         Scenario::RosterChangeResults => result_resharing::run_result_resharing(&options).await?,

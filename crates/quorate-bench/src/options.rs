@@ -31,7 +31,7 @@ pub struct Options {
     #[arg(long, value_name = "N")]
     pub parties: Option<usize>,
     /// Number of banks; those after the last party run none [default: one per party]
-    #[arg(long, value_name = "B")]
+    #[arg(long, value_name = "B", default_value_if("scenario", "uneven", "120"))]
     pub banks: Option<usize>,
     /// Largest coalition that learns nothing [default: the smallest allowed]
     #[arg(long, value_name = "T")]
@@ -52,10 +52,15 @@ pub struct Options {
     #[arg(long, value_name = "N", default_value_t = 40_000)]
     pub counterparties: usize,
     /// Cap on each party's traffic in each direction
-    #[arg(long, value_name = "B", default_value_t = 1000.0)]
+    #[arg(
+        long,
+        value_name = "B",
+        default_value_t = 1000.0,
+        default_value_if("scenario", "uneven", "25")
+    )]
     pub bandwidth_mbit: f64,
     /// Number of jobs in a round [default: by scenario]
-    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..))]
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..), default_value_if("scenario", "uneven", "10"))]
     pub jobs: Option<u16>,
     /// Number of parties that hold a job's live state [default: all]
     #[arg(long, value_name = "M")]
@@ -69,17 +74,13 @@ pub struct Options {
     /// Sets a key of every party.toml, such as engine.memory_budget_bytes=300000000
     #[arg(long = "set", value_name = "KEY=VALUE")]
     pub settings: Vec<String>,
-    /// Runs `burst` on the running test cluster of DIR/risk-desk/client.toml and DIR/bank-NN/client.toml
-    #[arg(long, value_name = "DIR")]
-    pub client_directory: Option<PathBuf>,
-    /// Waits before the jobs become due, so that the uploads to the farthest parties end
-    #[arg(long, value_name = "N", requires = "client_directory")]
-    pub due_delay_seconds: Option<u64>,
     /// Copies the parties' logs to this directory after each round
     #[arg(long, value_name = "DIR")]
     pub log_directory: Option<PathBuf>,
     #[command(flatten)]
     pub hourly: crate::hourly::HourlyOptions,
+    #[command(flatten)]
+    pub hosts: crate::hosts::HostOptions,
     #[command(flatten)]
     pub chaos: crate::chaos::ChaosOptions,
 }
@@ -103,6 +104,10 @@ pub enum Scenario {
     Overload,
     /// `hourly` with one job, and with the delay and 1% of loss below TCP; needs Linux and iproute2
     Lossy,
+    /// `hourly` with 120 banks on 25 Mbit/s, ten lists of 120 to 40,000 rows, and the faults of `hourly-faults`
+    Uneven,
+    /// `hourly` on separate hosts, each of which runs this command with its own --host-index
+    Hosts,
     /// One job, whose last input is late
     Single,
     /// 30 jobs due at once

@@ -8,6 +8,7 @@ use quorate::cluster::{
 };
 use quorate_client::ClientConfig;
 use quorate_node::NodeConfig;
+use quorate_types::ids::PartyId;
 use tokio::task::block_in_place;
 
 use crate::clients::Clients;
@@ -42,14 +43,9 @@ impl Testbed {
         seed: u64,
     ) -> anyhow::Result<Self> {
         let cluster_options = ClusterOptions {
-            party_count: options.parties,
-            bank_count: options.banks,
-            threshold: options.threshold,
-            is_dealt: options.dealt,
-            committee_size: options.committee_size,
             latency_ms,
             bandwidth_mbit,
-            seed: Some(seed),
+            ..build_cluster_options(options, seed)
         };
         let cluster =
             TemporaryCluster::create_cluster(&cluster_options, &find_executable(options)?)?;
@@ -62,6 +58,20 @@ impl Testbed {
             clients: Clients::connect_clients(cluster.get_directory())?,
             cluster,
         })
+    }
+}
+
+/// Returns the members and the sharing that `options` ask for, without emulated links.
+pub fn build_cluster_options(options: &Options, seed: u64) -> ClusterOptions {
+    ClusterOptions {
+        party_count: options.parties,
+        bank_count: options.banks,
+        threshold: options.threshold,
+        is_dealt: options.dealt,
+        committee_size: options.committee_size,
+        latency_ms: None,
+        bandwidth_mbit: None,
+        seed: Some(seed),
     }
 }
 
@@ -103,12 +113,19 @@ pub fn find_executable(options: &Options) -> anyhow::Result<PathBuf> {
 
 /// Applies each `KEY=VALUE` of `settings` to the `party.toml` of every party.
 pub fn apply_settings(cluster: &LocalCluster, settings: &[String]) -> anyhow::Result<()> {
-    for party in cluster.get_parties().iter() {
-        let mut outcome = Ok(());
-        cluster.change_party_config(party, |config| outcome = change_config(config, settings))?;
-        outcome?;
-    }
-    Ok(())
+    (cluster.get_parties().iter())
+        .try_for_each(|party| apply_party_settings(cluster, party, settings))
+}
+
+/// Like [`apply_settings`], for one party.
+pub fn apply_party_settings(
+    cluster: &LocalCluster,
+    party: PartyId,
+    settings: &[String],
+) -> anyhow::Result<()> {
+    let mut outcome = Ok(());
+    cluster.change_party_config(party, |config| outcome = change_config(config, settings))?;
+    outcome
 }
 
 fn change_config(config: &mut NodeConfig, settings: &[String]) -> anyhow::Result<()> {

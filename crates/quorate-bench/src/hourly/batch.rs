@@ -19,9 +19,12 @@ use crate::measurement::Measurement;
 use crate::workload::TOP_COUNT;
 
 pub const WAIT: &str = "wait";
-const SUBMISSION: &str = "submission";
+pub const SUBMISSION: &str = "submission";
 /// How long a job may take after a failed submission. Its deadline is 10 minutes away.
 const FAILED_SUBMISSION_TIMEOUT: Duration = Duration::from_secs(20);
+
+/// The lengths of the lists of `uneven`, relative to the longest. They repeat after ten jobs.
+const UNEVEN_ROW_PERMILLE: [usize; 10] = [250, 25, 1000, 3, 100, 500, 10, 250, 50, 250];
 
 /// Jobs whose inputs are submitted together.
 pub struct Batch {
@@ -55,10 +58,24 @@ pub struct BatchShape {
     pub job_count: usize,
     pub bank_count: usize,
     pub counterparty_count: usize,
+    /// Whether the lists have the sizes of [`UNEVEN_ROW_PERMILLE`].
+    pub is_uneven: bool,
     pub min_holder_count: usize,
     pub spread: Duration,
     pub has_manifests: bool,
     pub set: Option<GeneratedSet>,
+}
+
+impl BatchShape {
+    /// Returns the length of the list of the job with `index`.
+    pub fn count_rows(&self, index: usize) -> usize {
+        match self.is_uneven {
+            true => (self.counterparty_count
+                * UNEVEN_ROW_PERMILLE[index % UNEVEN_ROW_PERMILLE.len()])
+            .div_ceil(1000),
+            false => self.counterparty_count,
+        }
+    }
 }
 
 impl Batch {
@@ -78,7 +95,7 @@ impl Batch {
             let full_id = occurrence.map_or(id.clone(), |number| format!("{id}@{number}"));
             let dataset = Dataset::generate_exposures(
                 shape.bank_count,
-                shape.counterparty_count,
+                shape.count_rows(index),
                 random.random(),
             );
             let files = dataset.write_files(&output_directory.join(&full_id))?;
@@ -338,7 +355,8 @@ impl BatchJob {
     }
 }
 
-fn spawn_task<T: Send + 'static>(
+/// Runs `future` in parallel, until the handle is dropped.
+pub fn spawn_task<T: Send + 'static>(
     future: impl Future<Output = T> + Send + 'static,
 ) -> AbortOnDropHandle<T> {
     AbortOnDropHandle::new(tokio::spawn(future))

@@ -82,11 +82,10 @@ impl CommandCluster {
             command.args(value.map(|value| format!("--{name}={value}")));
         }
         read_output(&mut command).await?;
-        let mut cluster = Self {
-            network: None,
-            cluster: TemporaryCluster::adopt_cluster(directory, &executable)?,
+        let mut cluster = Self::from_cluster(
+            TemporaryCluster::adopt_cluster(directory, &executable)?,
             executable,
-        };
+        );
         let hourly = &options.hourly;
         if options.settings.is_empty() && hourly.loss_percent.is_none() {
             return Ok(cluster);
@@ -104,6 +103,22 @@ impl CommandCluster {
         }
         block_in_place(|| cluster.cluster.start_cluster(DEFAULT_START_TIMEOUT))?;
         Ok(cluster)
+    }
+
+    /// Drives `cluster`, whose parties the caller starts.
+    pub fn from_cluster(cluster: TemporaryCluster, executable: PathBuf) -> Self {
+        Self {
+            network: None,
+            cluster,
+            executable,
+        }
+    }
+
+    /// Runs `cluster status --wait`.
+    pub async fn wait_for_quorum(&self, timeout: Duration) -> anyhow::Result<()> {
+        let mut command = self.build_command(self.get_risk_desk(), ["cluster", "status", "--wait"]);
+        command.arg(format!("--timeout={}s", timeout.as_secs()));
+        read_output(&mut command).await.map(drop)
     }
 
     /// Creates a report over the list at `list_path`, or with `period` a series of them.
@@ -192,6 +207,7 @@ impl CommandCluster {
             .spawn()?;
         // Hundreds of clients stand for as many hosts, and must not starve the parties.
         if self.get_roster().get_party(member).is_none()
+            && self.get_options().has_emulation()
             && let Some(pid) = child.id().and_then(|id| Pid::from_raw(id as i32))
         {
             setpriority_process(Some(pid), CLIENT_NICE_VALUE)?;

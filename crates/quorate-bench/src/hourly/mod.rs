@@ -10,8 +10,10 @@ mod slow_disk;
 
 use tokio::signal::unix::{SignalKind, signal};
 
-use self::batch::WAIT;
+pub use self::batch::{SUBMISSION, WAIT, spawn_task};
+pub use self::commands::CommandCluster;
 pub use self::options::HourlyOptions;
+pub use self::round::FAULT_LEAD_TIME;
 use self::round::run_round;
 use crate::measurement::{Measurement, Summary};
 use crate::options::{Options, Scenario};

@@ -52,6 +52,7 @@ async fn run_load(
         job_count,
         bank_count: cluster.get_banks().len(),
         counterparty_count: options.counterparties,
+        is_uneven: false,
         min_holder_count: options.hourly.min_holders,
         spread,
         has_manifests: false,

@@ -23,7 +23,7 @@ use crate::testbed::{copy_logs, find_executable};
 use crate::workload::TOP_COUNT;
 
 /// The faults of `hourly-faults` start this long before the submissions.
-const FAULT_LEAD_TIME: Duration = Duration::from_secs(1);
+pub const FAULT_LEAD_TIME: Duration = Duration::from_secs(1);
 /// The size of one masked amount.
 const AMOUNT_BYTES: usize = 8;
 
@@ -41,6 +41,7 @@ pub async fn run_round(
             job_count,
             bank_count: cluster.get_banks().len(),
             counterparty_count: options.counterparties,
+            is_uneven: options.scenario == Scenario::Uneven,
             min_holder_count: options.hourly.min_holders,
             spread: options.hourly.spread,
             has_manifests: options.hourly.manifest,
@@ -93,7 +94,10 @@ impl Round<'_> {
             );
             block_in_place(|| slow_disk::start_faults(&cluster, &executable, &targets, delay))?;
         }
-        let faults = if self.options.scenario == Scenario::HourlyFaults {
+        let faults = if matches!(
+            self.options.scenario,
+            Scenario::HourlyFaults | Scenario::Uneven
+        ) {
             self.measure_slow_link_floor(SLOW_LINK_MBIT);
             Faults::Stalls {
                 slow_and_killed: (get_slack(&cluster) >= 2).then(|| [targets[0], targets[1]]),
@@ -183,10 +187,16 @@ impl Round<'_> {
         })
     }
 
-    /// Records the time in which a link of `cap_mbit` carries one copy of a bank's amounts.
+    /// Records the time in which a link of `cap_mbit` carries one copy of a bank's amounts, and an ordinary link those of all.
     fn measure_slow_link_floor(&mut self, cap_mbit: f64) {
-        let size_bytes = self.shape.job_count * self.shape.counterparty_count * AMOUNT_BYTES;
-        let seconds = floors::compute_transfer_seconds(size_bytes as f64, cap_mbit);
+        let row_count: usize = (0..self.shape.job_count)
+            .map(|index| self.shape.count_rows(index))
+            .sum();
+        let size_bytes = (row_count * AMOUNT_BYTES) as f64;
+        let seconds = floors::compute_transfer_seconds(size_bytes, cap_mbit);
         (self.measurement).add_to_mean("floor_slow_link_seconds", [seconds]);
+        let all_bytes = size_bytes * self.shape.bank_count as f64;
+        let seconds = floors::compute_transfer_seconds(all_bytes, self.options.bandwidth_mbit);
+        (self.measurement).add_to_mean("floor_all_inputs_seconds", [seconds]);
     }
 }

@@ -93,7 +93,7 @@ impl ClusterOptions {
     }
 
     /// Validates the options and fills in the defaults.
-    pub(super) fn resolve_defaults(&self) -> Result<(Self, SharingParameters), ClusterError> {
+    pub fn resolve_defaults(&self) -> Result<(Self, SharingParameters), ClusterError> {
         let party_count = self.party_count.unwrap_or(DEFAULT_PARTY_COUNT);
         let parameters = match self.threshold {
             Some(threshold) => SharingParameters::new(party_count, threshold),

@@ -2,6 +2,7 @@
 
 use std::path::Path;
 
+use quorate_types::ids::MemberId;
 use tempfile::TempDir;
 
 use super::{ClusterError, ClusterOptions, LocalCluster, WithPath};
@@ -22,8 +23,28 @@ impl TemporaryCluster {
         options: &ClusterOptions,
         executable: &Path,
     ) -> Result<Self, ClusterError> {
+        Self::create_in_directory(|directory| {
+            LocalCluster::create_cluster(directory, options, executable)
+        })
+    }
+
+    /// Creates one host's part of a cluster as [`LocalCluster::create_host`] does.
+    pub fn create_host(
+        options: &ClusterOptions,
+        executable: &Path,
+        party_addresses: &[String],
+        is_local: impl Fn(MemberId) -> bool,
+    ) -> Result<Self, ClusterError> {
+        Self::create_in_directory(|directory| {
+            LocalCluster::create_host(directory, options, executable, party_addresses, is_local)
+        })
+    }
+
+    fn create_in_directory(
+        create: impl FnOnce(&Path) -> Result<LocalCluster, ClusterError>,
+    ) -> Result<Self, ClusterError> {
         let directory = TempDir::with_prefix("quorate-").with_path(&std::env::temp_dir())?;
-        let cluster = LocalCluster::create_cluster(directory.path(), options, executable)?;
+        let cluster = create(directory.path())?;
         Ok(Self {
             cluster: LocalCluster {
                 is_attached: true,
