@@ -62,7 +62,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         };
         let CodedUpload { header, public } = encode_rows()?;
         let decode_header = || CodedInput::decode_header(&header, &roster, &party.scheme);
-        let split_upload = || decode_header()?.split_public_vector(&party.scheme, &public);
+        let split_upload = || CodedInput::split_public_vector(&header, &party.scheme, &public);
         let (piece, digest) = (
             split_upload()?.swap_remove(party_count - 1),
             Digest::from_bytes(&header),

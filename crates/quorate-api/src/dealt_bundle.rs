@@ -23,6 +23,7 @@ use rand::CryptoRng;
 use serde::{Deserialize, Serialize};
 
 use crate::bundle::{BundleError, check_part_sizes};
+use crate::coded_input::CodedPiece;
 use crate::input_shares::InputShares;
 use crate::names::get_member_name;
 use crate::pairwise_keys::PairwiseKeys;
@@ -76,6 +77,8 @@ pub struct DealtPart {
     pub lacks_proof: bool,
     /// The blob that the party needs besides the header.
     pub correction: Option<Digest>,
+    /// Set for a coded input. The share is then the party's piece, which is its own correction.
+    pub coded_piece: Option<CodedPiece>,
 }
 
 impl DealtBundle {
@@ -262,6 +265,7 @@ impl DealtHeader {
             proof: (proofs.and_then(|proofs| proofs.get(index)))
                 .map(|proof| proof.select_share_proof(subject, party)),
             correction: self.corrections[party].get(index).copied(),
+            coded_piece: None,
         });
         Ok(parts.collect())
     }
@@ -321,6 +325,16 @@ impl DealtPart {
             proof: None,
             lacks_proof: false,
             correction: Some(correction),
+            coded_piece: None,
+        }
+    }
+
+    /// Returns the part that stores and repairs `piece`. The pieces of an input lie on polynomials, like shares.
+    pub fn from_coded_piece(piece: CodedPiece) -> Self {
+        Self {
+            size_bytes: piece.id.size_bytes as usize,
+            coded_piece: Some(piece),
+            ..Self::from_resharing(Digest::default(), (Field::Prime, 0), piece.id.digest)
         }
     }
 
@@ -340,7 +354,7 @@ impl DealtPart {
         keys: &PairwiseKeys,
         correction: Option<&[u8]>,
     ) -> Result<WireVector, BundleError> {
-        if self.lacks_proof {
+        if self.lacks_proof || self.coded_piece.is_some() {
             return Err(BundleError::InvalidProof);
         }
         let (field, size_bytes) = (self.get_field(), self.get_size_bytes());
@@ -367,6 +381,9 @@ impl DealtPart {
         correction: Option<&[u8]>,
         range: Range<usize>,
     ) -> Buffer {
+        if let Some(piece) = correction.filter(|_| self.coded_piece.is_some()) {
+            return piece.get(range).unwrap_or_default().to_vec().into();
+        }
         let mut share = Buffer::new(range.len());
         self.derive_keystream(keys)
             .write_share(self.stream, range.start, correction, &mut share);
@@ -378,9 +395,15 @@ impl DealtPart {
     }
 
     /// Returns the digest and the content of the correction that decrypts to `share`, if it is the one that the
-    /// bank signed, or if the part is reshared and `share` ends in its tag.
+    /// bank signed, or if the part is reshared and `share` ends in its tag. A coded piece must match its signed tags.
     pub fn restore_correction(&self, keys: &PairwiseKeys, share: &[u8]) -> Option<(Digest, Bytes)> {
         let mut correction = Some(share.to_vec()).filter(|share| share.len() == self.size_bytes)?;
+        if let Some(piece) = &self.coded_piece {
+            let digest = Digest::from_bytes(&correction);
+            return piece
+                .accepts_piece(&correction)
+                .then(|| (digest, correction.into()));
+        }
         self.derive_keystream(keys)
             .add_bytes(self.stream, 0, &mut correction);
         // The tag is verified after the digest is computed, so that a valid digest covers no corrupted bytes.

@@ -337,6 +337,7 @@ mod tests {
             is_filtered_first: false,
             has_fixed_minimum: false,
             has_signed_slots: false,
+            has_coded_inputs: false,
             list_program: None,
             kept_options: Default::default(),
             origin: Origin::Creation,

@@ -14,7 +14,7 @@ mod tests;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use quorate_circuit::InputPart;
+use quorate_circuit::{InputKind, InputPart};
 use quorate_math::{RangeClaim, RangeStatement};
 use quorate_types::identity::Identity;
 use quorate_types::ids::{Digest, MemberId, PartyId};
@@ -22,7 +22,8 @@ use quorate_types::roster::Roster;
 use rand::CryptoRng;
 use zeroize::Zeroizing;
 
-use crate::bundle::{Bundle, BundleError, VerifiedHeader};
+use crate::bundle::{Bundle, BundleError, VerifiedHeader, check_part_sizes};
+use crate::coded_input::{CodedInput, CodedParty, CodedUpload};
 use crate::content_id::ContentId;
 use crate::dealt_bundle::{DealtBundle, DealtHeader};
 use crate::input_shares::InputShares;
@@ -51,6 +52,21 @@ pub struct InputUpload {
     pub data: BundleData,
     /// The blobs that all parties store, which excludes explicit shares.
     pub bundle: BundleId,
+}
+
+impl From<CodedUpload> for InputUpload {
+    fn from(CodedUpload { header, public }: CodedUpload) -> Self {
+        Self {
+            bundle: BundleId {
+                header: ContentId::from_bytes(&header),
+                parts: Vec::new(),
+            },
+            data: BundleData {
+                header,
+                part_lists: vec![vec![public]],
+            },
+        }
+    }
 }
 
 /// What a party decrypts its shares with.
@@ -107,6 +123,59 @@ impl InputFormat<'_> {
         let header = ContentId::from_bytes(&data.header);
         let bundle = BundleId { header, parts };
         Ok(InputUpload { data, bundle })
+    }
+
+    /// Like [`Self::build_upload`], in the coded form if the input is that of a report.
+    pub fn build_coded_upload(
+        &self,
+        identity: &Identity,
+        values: &[impl AsRef<[u8]>],
+        random: &mut impl CryptoRng,
+    ) -> Result<InputUpload, BundleError> {
+        if self.count_coded_rows().is_none() {
+            return self.build_upload(identity, values, random);
+        }
+        check_part_sizes(self.layout, values)?;
+        let (owner, rows) = ((self.bank, self.binding), values[0].as_ref());
+        Ok(CodedUpload::encode_rows(self.roster, identity, owner, rows, random).into())
+    }
+
+    /// Like [`Self::verify_upload`], for a coded header and the piece of `party`.
+    pub fn verify_coded_upload(
+        &self,
+        party: &CodedParty,
+        blobs: &[Bytes],
+        ids: &[ContentId],
+    ) -> Result<VerifiedInput, BundleError> {
+        let ([header, piece], &[header_id, piece_id]) = (blobs, ids) else {
+            return Err(BundleError::WrongParts);
+        };
+        let expected = (
+            self.bank,
+            self.binding,
+            self.count_coded_rows().ok_or(BundleError::WrongLayout)?,
+        );
+        CodedInput::decode_header(header, self.roster, &party.scheme)?.verify_upload(
+            (self.roster, &party.scheme),
+            expected,
+            &party.keys,
+            (piece_id, piece),
+        )?;
+        Ok(VerifiedInput {
+            bundle: BundleId {
+                header: header_id,
+                parts: Vec::new(),
+            },
+            stored_blob_count: blobs.len(),
+        })
+    }
+
+    /// Returns the number of amounts, if the input is that of a report.
+    fn count_coded_rows(&self) -> Option<usize> {
+        match (self.layout, self.ranges) {
+            ([part], []) if part.kind == InputKind::Integers => Some(part.length),
+            _ => None,
+        }
     }
 
     /// Verifies the `blobs` that a party has received, which start with the header. `ids` has their names.

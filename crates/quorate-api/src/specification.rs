@@ -72,6 +72,8 @@ pub struct Specification {
     /// Whether every input and confirmation in the slots has the bank's signature on [`crate::statement::SlotProposed`].
     /// Those that releases up to 0.4.0 decided have none, so a party cannot demand it in their jobs.
     pub has_signed_slots: bool,
+    /// Whether the banks' clients upload [`crate::coded_input`]s. It has no effect on a user's program.
+    pub has_coded_inputs: bool,
     /// Where the specification comes from.
     pub origin: Origin,
     /// What an amendment needs to keep the options that it omits.
@@ -194,6 +196,7 @@ impl Specification {
         let requested = &Self {
             is_filtered_first: self.is_filtered_first,
             has_signed_slots: self.has_signed_slots,
+            has_coded_inputs: self.has_coded_inputs,
             kept_options: self.kept_options.clone(),
             ..requested.clone()
         };

@@ -58,7 +58,8 @@ pub use prss::{
 pub use range_proof::{RangeClaim, RangeStatement};
 pub use reed_solomon::ReedSolomon;
 pub use shamir::{
-    ShareIndex, SharingError, check_degree, compute_lagrange_coefficients, index_shares,
-    reconstruct_checked, reconstruct_vector, share_vector, write_public_zero_share,
+    ShareIndex, SharingError, check_degree, compute_interpolation_matrix,
+    compute_lagrange_coefficients, index_shares, reconstruct_checked, reconstruct_vector,
+    share_vector, write_public_zero_share,
 };
 pub use square_root::write_inverse_square_roots;

@@ -98,7 +98,7 @@ pub fn compute_lagrange_coefficients(field: Field, parties: &[ShareIndex], point
 }
 
 /// Returns one row of Lagrange coefficients for each of `targets`.
-pub(crate) fn compute_interpolation_matrix(
+pub fn compute_interpolation_matrix(
     field: Field,
     parties: &[ShareIndex],
     targets: impl IntoIterator<Item = u64>,

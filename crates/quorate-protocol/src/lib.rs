@@ -20,4 +20,4 @@ pub mod results;
 mod runs;
 mod service;
 
-pub use inputs::has_reshared_input;
+pub use inputs::{ExchangeMessage, ReductionMessage, has_reshared_input};

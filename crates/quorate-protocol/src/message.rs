@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 use crate::action::{AllComponents, Envelopes};
 use crate::directory::{Announcement, ComparedLists, DecodedProgram, InputRefusal};
 use crate::flag_keys::FlagKeyMessage;
-use crate::inputs::{InputOutput, RepairMessage};
+use crate::inputs::{InputOutput, ReductionMessage, RepairMessage};
 use crate::key_setup;
 use crate::migration::results::SnapshotMessage;
 use crate::resharing::{Announcements, ResharingOutput};
@@ -73,6 +73,8 @@ pub enum DirectoryMessage {
     Resharing(Announcements),
     /// The snapshots of earlier releases that too few parties have.
     Snapshot(SnapshotMessage),
+    /// The fragments and the resharing of sums of coded inputs.
+    Reduction(ReductionMessage),
     /// Generation of the key for skip flags.
     FlagKey(FlagKeyMessage),
 }
@@ -131,6 +133,7 @@ implement_from!(Message {
     SnapshotMessage => |message| Self::Directory(DirectoryMessage::Snapshot(message)),
     FlagKeyMessage => |message| Self::Directory(DirectoryMessage::FlagKey(message)),
     Announcements => |message| Self::Directory(DirectoryMessage::Resharing(message)),
+    ReductionMessage => |message| Self::Directory(DirectoryMessage::Reduction(message)),
     engine::Message => Self::Engine,
     register::Message => Self::Register,
 });

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use quorate_api::coded_input::{Alterations, CodedUpload};
 use quorate_circuit::InputKind;
 use quorate_client::{Client, Environment};
 use quorate_math::{Field, PRIME_MODULUS, RangeClaim, pack_bits};
@@ -44,10 +45,14 @@ pub enum Forgery {
     ValidWitness,
     /// The maximum plus one, with one half added to every quotient and count.
     ShiftedWitness,
+    /// The valid input of a report, in the form that is not coded.
+    Uncoded,
+    /// The valid amounts of a report, in a coded input with these defects.
+    Coded(Alterations),
 }
 
 impl Forgery {
-    /// Every variant.
+    /// Every variant that is about a range.
     pub const ALL: [Self; 5] = [
         Self::AboveMaximum,
         Self::BelowMinimum,
@@ -67,12 +72,13 @@ impl Forgery {
             Self::AboveMaximum | Self::ValidWitness | Self::ShiftedWitness => range.maximum + 1,
             Self::BelowMinimum => range.minimum - 1,
             Self::HalfModulus => half_modulus,
+            Self::Uncoded | Self::Coded(_) => unreachable!("only a program has ranges"),
         };
         Field::Prime.write_element(part, 0, to_element(value));
     }
 }
 
-/// Returns a `client` that submits any values, to a program or a report. A `forgery` needs a program of
+/// Returns a `client` that submits any values, to a program or a report. A `forgery` of a range needs a program of
 /// integers.
 pub fn alter_client<E: Environment>(client: Client<E>, forgery: Option<Forgery>) -> Client<E> {
     client.with_upload_builder(move |format, identity, values, random| {
@@ -87,8 +93,21 @@ pub fn alter_client<E: Environment>(client: Client<E>, forgery: Option<Forgery>)
             packed
         }));
         let mut parts = valid_parts.clone();
-        if let Some(forgery) = forgery {
-            forgery.alter_parts(format.ranges, &mut parts);
+        match forgery {
+            Some(Forgery::Coded(alterations)) => {
+                let (roster, owner) = (format.roster, (format.bank, format.binding));
+                return Ok(CodedUpload::encode_altered_rows(
+                    roster,
+                    identity,
+                    owner,
+                    &parts[0],
+                    random,
+                    alterations,
+                )
+                .into());
+            }
+            Some(Forgery::Uncoded) | None => {}
+            Some(forgery) => forgery.alter_parts(format.ranges, &mut parts),
         }
         format.build_upload_with_witness(identity, &parts, random, |statement, arrays, random| {
             let mut witness = match forgery {

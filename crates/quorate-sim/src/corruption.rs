@@ -10,6 +10,7 @@ use quorate_protocol::action::Task;
 use quorate_protocol::message::{DirectoryMessage, Message, TaskOutput};
 use quorate_protocol::resharing::ResharingOutput;
 use quorate_protocol::results::ResultMessage;
+use quorate_protocol::{ExchangeMessage, ReductionMessage};
 use quorate_transfer::content;
 use quorate_types::identity::Identity;
 use quorate_types::ids::{PartyId, encode_value};
@@ -60,6 +61,10 @@ fn corrupt_payload(message: &mut Message, random: &mut ChaCha8Rng) {
         | Message::Directory(DirectoryMessage::Content(content::Message::Data(_, data))) => {
             flip_bit(data, BLOB_PROBABILITY, random);
         }
+        Message::Directory(DirectoryMessage::Reduction(ReductionMessage::Exchange(
+            _,
+            ExchangeMessage::Fragment(_, fragment),
+        ))) => flip_bit(&mut fragment.data, BLOB_PROBABILITY, random),
         Message::Directory(DirectoryMessage::Results(ResultMessage::Piece(.., data))) => {
             flip_bit(data, BLOB_PROBABILITY, random)
         }

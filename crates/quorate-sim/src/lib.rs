@@ -50,8 +50,8 @@ pub use late_inputs::FIRST_LATE_INPUT_SEED;
 pub use needed_data::JobContent;
 pub use rollback::Rollback;
 pub use scenario::{
-    FIRST_CHUNKED_SEED, FIRST_DEALT_SEED, FIRST_EPOCH_SEED, FIRST_MANY_BANKS_SEED,
-    FIRST_PACKED_SEED, FIRST_PROGRAM_SEED, FIRST_SLOW_READ_SEED, Scenario,
+    FIRST_CHUNKED_SEED, FIRST_CODED_SEED, FIRST_DEALT_SEED, FIRST_EPOCH_SEED,
+    FIRST_MANY_BANKS_SEED, FIRST_PACKED_SEED, FIRST_PROGRAM_SEED, FIRST_SLOW_READ_SEED, Scenario,
 };
 pub use schedule::ScheduledFault;
 pub use script::{JobScript, SubmissionScript};

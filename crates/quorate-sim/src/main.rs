@@ -26,7 +26,7 @@ struct Arguments {
 
 #[derive(Args)]
 struct SeedRange {
-    /// The first seed. Those from 1000000000 on use dealt randomness.
+    /// The first seed. Those from 1000000000 on use dealt randomness. Add 10000000000 for coded inputs.
     #[arg(long, default_value_t = 0)]
     first_seed: u64,
     /// The number of seeds.

@@ -3,7 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
-use quorate_api::dealt_bundle::DealtHeader;
+use quorate_api::coded_input::CodedInput;
+use quorate_api::dealt_bundle::{DealtHeader, DealtPart};
 use quorate_api::plan::JobFailure;
 use quorate_api::request::{RequestBody, Response, ResponseBody};
 use quorate_api::transfer::BundleData;
@@ -11,6 +12,7 @@ use quorate_component::storage::{BlobName, DiskCondition};
 use quorate_engine::engine::{self, Body, PieceKind, PoolBody, list_snapshot_names};
 use quorate_evaluation::dealing::SegmentId;
 use quorate_evaluation::evaluation::TAG_BYTES;
+use quorate_math::CodedScheme;
 use quorate_math::{Field, ShareIndex, reconstruct_vector};
 use quorate_protocol::host::{Chain, Role};
 use quorate_protocol::message::Message;
@@ -278,11 +280,19 @@ impl Simulation {
                         .map(|blob| BlobName::Content(blob.digest))
                 };
                 let parameters = roster.get_parameters();
+                let scheme = CodedScheme::new(parameters);
+                let coded = (CodedInput::decode_header(&header, roster, &scheme).ok())
+                    .map(|input| (input, scheme));
                 let machines = (self.list_machines().iter().zip(&self.machines))
                     .filter_map(|(id, machine)| Some((find_party(roster, id)?, machine)));
                 let holders = machines.filter(|(party, machine)| {
-                    let parts = (parameters.is_dealt)
-                        .then(|| DealtHeader::decode_parts(&header, roster, *party));
+                    let parts = match &coded {
+                        Some((input, scheme)) => Some(Ok(vec![DealtPart::from_coded_piece(
+                            input.select_piece(scheme, *party),
+                        )])),
+                        None => (parameters.is_dealt)
+                            .then(|| DealtHeader::decode_parts(&header, roster, *party)),
+                    };
                     let corrections = parts
                         .into_iter()
                         .flatten()

@@ -10,6 +10,7 @@ use quorate_types::roster::Roster;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
+use crate::altered_client::Forgery;
 use crate::archive_phase::{draw_archive_delay, schedule_archive_fetches};
 use crate::checker::{DueCause, Violation, find_due_causes, measure_job_times};
 use crate::config::ClusterConfig;
@@ -46,6 +47,8 @@ const CLUSTER_SIZES: [(usize, usize); 16] = [
 ];
 /// The seeds from this one on use dealt randomness.
 pub const FIRST_DEALT_SEED: u64 = 1_000_000_000;
+/// The seeds from this one on repeat all earlier ones with coded inputs.
+pub const FIRST_CODED_SEED: u64 = 10 * FIRST_DEALT_SEED;
 /// The jobs of the seeds from this one on run random programs, and so do those of the seeds that
 /// exceed [`FIRST_DEALT_SEED`] by as much.
 pub const FIRST_PROGRAM_SEED: u64 = FIRST_DEALT_SEED / 2;
@@ -68,6 +71,8 @@ const ROLLBACK_OBSERVATION_TIME: Duration = Duration::from_secs(5);
 const SET_SEED_INTERVAL: u64 = 7;
 /// The members change in one in this many pairs of seeds.
 const MEMBER_SEED_INTERVAL: u64 = 5;
+/// In one in this many seeds with coded inputs, some inputs have the other form.
+const MIXED_SEED_INTERVAL: u64 = 3;
 const REPAIR_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// Everything that a run depends on.
@@ -116,6 +121,9 @@ enum Step {
 impl Scenario {
     /// Draws the scenario of `seed`.
     pub fn from_seed(seed: u64) -> Self {
+        if let Some(seed) = seed.checked_sub(FIRST_CODED_SEED) {
+            return Self::from_seed(seed % FIRST_CODED_SEED).with_coded_inputs();
+        }
         let scenario = add_late_inputs(Self::draw_scenario(seed, true));
         let has_slow_reads =
             (FIRST_SLOW_READ_SEED..FIRST_CHUNKED_SEED).contains(&(seed % FIRST_EPOCH_SEED));
@@ -124,6 +132,12 @@ impl Scenario {
             true => scenario.with_party_changes(),
             false => scenario,
         }
+    }
+
+    /// Makes the banks upload coded inputs to all reports and sets.
+    pub fn with_coded_inputs(mut self) -> Self {
+        (self.jobs.iter_mut()).for_each(|job| job.has_coded_inputs = true);
+        self
     }
 
     fn with_party_changes(mut self) -> Self {
@@ -334,6 +348,11 @@ impl Scenario {
         }
         let mut simulation = Simulation::new(self.config.clone(), self.seed);
         (self.jobs.iter()).for_each(|job| simulation.start_job(job.clone()));
+        if self.seed.is_multiple_of(MIXED_SEED_INTERVAL) && self.jobs[0].has_coded_inputs {
+            (0..8)
+                .step_by(2)
+                .for_each(|input| simulation.forge_input(InputSeed(input), Forgery::Uncoded));
+        }
         simulation.start_party_changes(&self.party_changes);
         if self.changes_members {
             simulation.start_member_changes(self.seed);

@@ -24,6 +24,8 @@ pub struct JobScript {
     pub report_count: Option<usize>,
     /// Whether the counterparties of a report that is in no set have names of 2 kB.
     pub has_long_names: bool,
+    /// Whether the banks upload the inputs of a report or a set in the coded form.
+    pub has_coded_inputs: bool,
     /// The algorithm, unless it is the shuffle and the client finds another cheaper.
     pub algorithm: TopKAlgorithm,
     /// If set, the algorithm that the creator names for every report of a set.
@@ -116,6 +118,7 @@ impl JobScript {
             program: None,
             report_count: None,
             has_long_names: false,
+            has_coded_inputs: false,
             algorithm: TopKAlgorithm::Shuffle,
             set_algorithm: None,
             delay: Duration::ZERO,

@@ -24,6 +24,18 @@ impl Entropy {
         }
     }
 
+    /// Like [`Self::fork_source`], without changing what this source yields. Call it once per source.
+    pub fn derive_source(&self) -> Self {
+        match self {
+            Self::System => Self::System,
+            Self::Seeded(random) => {
+                let mut random = random.clone();
+                random.set_stream(random.get_stream() + 1);
+                Self::Seeded(random)
+            }
+        }
+    }
+
     /// Returns a fast generator for one operation whose inputs are already fixed. Do not keep it.
     pub fn create_generator(&mut self) -> ChaCha20Rng {
         ChaCha20Rng::from_rng(self)

@@ -91,20 +91,8 @@ impl CodedInput {
         roster: &Roster,
         scheme: &CodedScheme,
     ) -> Result<Self, BundleError> {
-        let signed: Signed<CodedHeader> =
-            match encoded.strip_prefix(&PREFIX).map(postcard::take_from_bytes) {
-                // A header has one encoding, so that its digest also verifies a decoded copy.
-                Some(Ok((signed, []))) if encode_header(&signed) == encoded => signed,
-                _ => return Err(BundleError::Malformed),
-            };
-        let CodedHeader { commitment, tags } = &signed.value;
-        let layout = scheme.get_layout(commitment.row_count);
-        if commitment.row_count > MAX_BUNDLE_BYTES as usize / ELEMENT_BYTES
-            || commitment.piece_digests.len() != scheme.get_parameters().party_count
-            || tags.len() != scheme.count_tagged_blocks() * TagHashes::get_size_bytes(layout)
-        {
-            return Err(BundleError::WrongLayout);
-        }
+        let (signed, layout) = decode_signed(encoded, scheme)?;
+        let commitment = &signed.value.commitment;
         let context = compute_context(roster, signed.signer, commitment.binding);
         Ok(Self {
             challenge: commitment.compute_challenge(context),
@@ -145,13 +133,14 @@ impl CodedInput {
         }
     }
 
-    /// Returns the piece of each party, which the parties verify.
+    /// Returns the piece of each party for the input with the encoded `header`. The parties verify them.
     pub fn split_public_vector(
-        &self,
+        header: &[u8],
         scheme: &CodedScheme,
         public: &Bytes,
     ) -> Result<Vec<Bytes>, BundleError> {
-        if public.len() != scheme.count_public_blocks() * self.layout.get_block_bytes() {
+        let (_, layout) = decode_signed(header, scheme)?;
+        if public.len() != scheme.count_public_blocks() * layout.get_block_bytes() {
             return Err(BundleError::WrongLayout);
         }
         let pieces = scheme
@@ -215,6 +204,27 @@ impl CodedInput {
         let hashes = TagHashes::new(self.layout, &self.challenge.0);
         (hashes.has_tags(share, &tags).then_some(())).ok_or(BundleError::InvalidProof)
     }
+}
+
+fn decode_signed(
+    encoded: &[u8],
+    scheme: &CodedScheme,
+) -> Result<(Signed<CodedHeader>, BlockLayout), BundleError> {
+    let signed: Signed<CodedHeader> =
+        match encoded.strip_prefix(&PREFIX).map(postcard::take_from_bytes) {
+            // A header has one encoding, so that its digest also verifies a decoded copy.
+            Some(Ok((signed, []))) if encode_header(&signed) == encoded => signed,
+            _ => return Err(BundleError::Malformed),
+        };
+    let CodedHeader { commitment, tags } = &signed.value;
+    let layout = scheme.get_layout(commitment.row_count);
+    if commitment.row_count > MAX_BUNDLE_BYTES as usize / ELEMENT_BYTES
+        || commitment.piece_digests.len() != scheme.get_parameters().party_count
+        || tags.len() != scheme.count_tagged_blocks() * TagHashes::get_size_bytes(layout)
+    {
+        return Err(BundleError::WrongLayout);
+    }
+    Ok((signed, layout))
 }
 
 pub(super) fn encode_header(signed: &Signed<CodedHeader>) -> Bytes {

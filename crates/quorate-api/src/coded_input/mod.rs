@@ -20,7 +20,7 @@ mod upload;
 pub use header::{CodedInput, CodedPiece};
 pub use party::{CodedParty, CodedShare, Fault, Fragment};
 pub use sum::{CodedAccumulator, CodedSum, CodedTerm};
-pub use upload::CodedUpload;
+pub use upload::{Alterations, CodedUpload};
 
 const FIELD: quorate_math::Field = quorate_math::Field::Prime;
 const ELEMENT_BYTES: usize = FIELD.get_element_size_bytes();

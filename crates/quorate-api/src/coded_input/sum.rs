@@ -26,12 +26,13 @@ pub struct CodedTerm {
 }
 
 /// A running sum. The order of its terms does not affect it.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct CodedAccumulator {
     layout: Option<BlockLayout>,
     vectors: [Buffer; 3],
-    /// By header, the secret hashes of the vectors of each term that has any.
-    term_hashes: BTreeMap<Digest, Option<[Buffer; 3]>>,
+    /// By header, how often each term has been added less how often it has been subtracted, unless that is zero,
+    /// and the secret hashes of its vectors.
+    terms: BTreeMap<Digest, (i64, Option<[Buffer; 3]>)>,
 }
 
 /// A party's sum of a fixed set of inputs.
@@ -54,7 +55,7 @@ impl CodedSum {
 }
 
 impl CodedAccumulator {
-    /// Adds or subtracts `term`, unless it is in the sum already or not in it, respectively.
+    /// Adds or subtracts `term`. A subtraction may precede the addition that it reverts.
     ///
     /// Panics if `term` has another layout than the earlier ones.
     pub fn apply_term(&mut self, term: &CodedTerm, is_negative: bool) {
@@ -63,9 +64,6 @@ impl CodedAccumulator {
             term.layout,
             "layout"
         );
-        if self.term_hashes.contains_key(&term.header) != is_negative {
-            return;
-        }
         let sign = if is_negative {
             FIELD.negate_element(1)
         } else {
@@ -79,26 +77,27 @@ impl CodedAccumulator {
         }
         let hashes = (term.vectors.as_ref())
             .map(|vectors| vectors.each_ref().map(|vector| vector.hashes.clone()));
-        match is_negative {
-            true => self.term_hashes.remove(&term.header),
-            false => self.term_hashes.insert(term.header, hashes),
-        };
+        let (count, _) = self.terms.entry(term.header).or_insert((0, hashes));
+        *count += if is_negative { -1 } else { 1 };
+        if *count == 0 {
+            self.terms.remove(&term.header);
+        }
     }
 
-    /// Returns a copy of the sum, if it has a term. The copy matches its secret hashes only if it is the sum of
-    /// exactly the inputs that its ID names.
+    /// Returns a copy of the sum, if it has a term. The copy matches its secret hashes only if it has each input that
+    /// its ID names exactly once.
     pub fn copy_sum(&self) -> Option<CodedSum> {
-        self.term_hashes.first_key_value()?;
+        self.terms.first_key_value()?;
         let invalid_terms = self
-            .term_hashes
+            .terms
             .iter()
-            .filter(|(_, hashes)| hashes.is_none());
+            .filter(|(_, (_, hashes))| hashes.is_none());
         let invalid_headers = Vec::from_iter(invalid_terms.map(|(&header, _)| header));
         let copy_vector = |index: usize| {
             let mut terms = self
-                .term_hashes
+                .terms
                 .values()
-                .flatten()
+                .flat_map(|(_, hashes)| hashes)
                 .map(|hashes| &hashes[index]);
             let mut hashes = terms.next().cloned().unwrap_or_default();
             terms.for_each(|term| FIELD.add_vector(&mut hashes, term));
@@ -106,7 +105,7 @@ impl CodedAccumulator {
             HashedBlocks { data, hashes }
         };
         Some(CodedSum {
-            id: CodedSum::compute_id(self.term_hashes.keys().copied()),
+            id: CodedSum::compute_id(self.terms.keys().copied()),
             layout: self.layout?,
             vectors: invalid_headers
                 .is_empty()

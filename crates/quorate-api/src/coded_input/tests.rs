@@ -65,7 +65,13 @@ impl Cluster {
     fn draw_draft(&mut self) -> (Draft, Vec<u8>) {
         let rows = FIELD.sample_vector(self.layout.row_count, &mut self.random);
         (
-            Draft::new(&self.roster, (OWNER, BINDING), &rows, &mut self.random),
+            Draft::new(
+                &self.roster,
+                (OWNER, BINDING),
+                &rows,
+                &mut self.random,
+                PartySet::default(),
+            ),
             rows,
         )
     }
@@ -74,7 +80,7 @@ impl Cluster {
         let CodedUpload { header, public } =
             draft.sign_header(&self.roster, &self.identities[0], OWNER);
         let decoded = CodedInput::decode_header(&header, &self.roster, &self.scheme).unwrap();
-        let pieces = decoded.split_public_vector(&self.scheme, &public).unwrap();
+        let pieces = CodedInput::split_public_vector(&header, &self.scheme, &public).unwrap();
         Input {
             header,
             decoded,
@@ -375,10 +381,7 @@ fn an_upload_is_refused_for_another_signer_binding_size_or_piece() {
         Err(BundleError::WrongParts)
     );
     assert!(
-        input
-            .decoded
-            .split_public_vector(&cluster.scheme, &input.pieces[0])
-            .is_err()
+        CodedInput::split_public_vector(&input.header, &cluster.scheme, &input.pieces[0]).is_err()
     );
 }
 
@@ -545,14 +548,20 @@ fn every_corrupted_sum_of_a_bare_quorum_is_detected() {
 }
 
 #[test]
-fn a_sum_names_its_terms_and_counts_each_once() {
+fn a_sum_names_its_terms_in_any_order_and_detects_a_repeated_one() {
     let mut cluster = Cluster::new(11, ROW_COUNT);
     let (plan, mut sum) = (cluster.draw_plan(3).0, CodedAccumulator::default());
-    for (index, is_negative) in [(1, false), (2, true), (0, false), (1, false)] {
+    for (index, is_negative) in [(1, false), (2, true), (0, false), (2, false)] {
         sum.apply_term(&cluster.open_term(0, &plan[index]).unwrap(), is_negative);
     }
-    let sum = sum.copy_sum().unwrap();
+    let (mut repeated, sum) = (sum.clone(), sum.copy_sum().unwrap());
+    repeated.apply_term(&cluster.open_term(0, &plan[0]).unwrap(), false);
     assert!(cluster.parties[0].cut_fragments(&sum, 0).is_ok());
+    assert!(
+        cluster.parties[0]
+            .cut_fragments(&repeated.copy_sum().unwrap(), 0)
+            .is_err()
+    );
     assert_eq!(
         [1, 2, 3].map(|count| cluster.sum_inputs(5, &plan[..count], &[]).id == sum.id),
         [false, true, false]

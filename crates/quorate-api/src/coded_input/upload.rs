@@ -4,7 +4,7 @@ use bytes::Bytes;
 use quorate_circuit::machine::Buffer;
 use quorate_math::{CodedScheme, TagHashes};
 use quorate_types::identity::Identity;
-use quorate_types::ids::{Digest, MemberId, PartyId};
+use quorate_types::ids::{Digest, MemberId, PartyId, PartySet};
 use quorate_types::roster::Roster;
 use quorate_types::signed::Signed;
 use rand::{CryptoRng, Rng, SeedableRng};
@@ -27,6 +27,17 @@ pub struct CodedUpload {
     pub public: Bytes,
 }
 
+/// How a client deviates, for the tests of the parties' checks.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Alterations {
+    /// The parties that derive other seeds than the client has used.
+    pub wrong_seeds: PartySet,
+    /// The parties for whose pieces the header has `piece_name`.
+    pub misnamed_pieces: PartySet,
+    /// Any digest.
+    pub piece_name: Digest,
+}
+
 /// An input before its challenge.
 pub(super) struct Draft {
     pub scheme: CodedScheme,
@@ -45,7 +56,36 @@ impl CodedUpload {
         rows: &[u8],
         random: &mut impl CryptoRng,
     ) -> Self {
-        Draft::new(roster, (owner, binding), rows, random).sign_header(roster, identity, owner)
+        Self::encode_altered_rows(
+            roster,
+            identity,
+            (owner, binding),
+            rows,
+            random,
+            Alterations::default(),
+        )
+    }
+
+    /// Like [`Self::encode_rows`], as a crafting client would.
+    pub fn encode_altered_rows(
+        roster: &Roster,
+        identity: &Identity,
+        (owner, binding): (MemberId, Digest),
+        rows: &[u8],
+        random: &mut impl CryptoRng,
+        alterations: Alterations,
+    ) -> Self {
+        let mut draft = Draft::new(
+            roster,
+            (owner, binding),
+            rows,
+            random,
+            alterations.wrong_seeds,
+        );
+        for party in alterations.misnamed_pieces.iter() {
+            draft.commitment.piece_digests[party.to_index()] = alterations.piece_name;
+        }
+        draft.sign_header(roster, identity, owner)
     }
 }
 
@@ -55,6 +95,7 @@ impl Draft {
         (owner, binding): (MemberId, Digest),
         rows: &[u8],
         random: &mut impl CryptoRng,
+        wrong_seeds: PartySet,
     ) -> Self {
         let (scheme, context) = (
             CodedScheme::new(roster.get_parameters()),
@@ -71,11 +112,12 @@ impl Draft {
         let ephemeral = Identity::generate_keys(random);
         let keystreams =
             PairwiseKeys::new(roster, &ephemeral, PartyId(0)).derive_keystreams(context);
-        let party_keys = Seeds::new(Vec::from_iter(
+        let mut party_keys = Seeds::new(Vec::from_iter(
             keystreams
                 .iter()
                 .map(|keystream| *read_party_key(keystream)),
         ));
+        (wrong_seeds.iter()).for_each(|party| party_keys[party.to_index()][0] ^= 1);
         let (seeds, seed_corrections) = build_key_tree(&scheme, context)
             .map(|tree| tree.build_seeds(&party_keys))
             .unzip();

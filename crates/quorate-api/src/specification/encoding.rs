@@ -83,12 +83,27 @@ enum VersionedFields {
         Option<Digest>,
         bool,
     ),
+    /// The fields of `SignedSlots`, with [`Specification::has_coded_inputs`].
+    CodedInputs(
+        Option<(Duration, Duration, Alignment)>,
+        bool,
+        Origin,
+        bool,
+        KeptOptions,
+        u32,
+        Option<Digest>,
+        bool,
+    ),
 }
 
 impl From<Specification> for EncodedSpecification {
     fn from(value: Specification) -> Self {
         let series =
             (value.series).map(|series| (series.period, series.max_input_age, series.alignment));
+        let signed_variant = match value.has_coded_inputs {
+            true => VersionedFields::CodedInputs,
+            false => VersionedFields::SignedSlots,
+        };
         Self {
             id: value.id,
             program: value.program,
@@ -100,7 +115,7 @@ impl From<Specification> for EncodedSpecification {
             currency: value.currency,
             as_of: value.as_of,
             series: match series {
-                _ if value.has_signed_slots => VersionedFields::SignedSlots(
+                _ if value.has_signed_slots => signed_variant(
                     series,
                     value.waits_for_deadline,
                     value.origin,
@@ -161,16 +176,21 @@ impl From<Specification> for EncodedSpecification {
 
 impl From<EncodedSpecification> for Specification {
     fn from(value: EncodedSpecification) -> Self {
+        let has_coded_inputs = matches!(value.series, VersionedFields::CodedInputs(..));
         let has_fixed_minimum = matches!(
             value.series,
-            VersionedFields::FixedMinimum(..) | VersionedFields::SignedSlots(.., true)
+            VersionedFields::FixedMinimum(..)
+                | VersionedFields::SignedSlots(.., true)
+                | VersionedFields::CodedInputs(.., true)
         );
-        let has_signed_slots = matches!(value.series, VersionedFields::SignedSlots(..));
+        let has_signed_slots =
+            has_coded_inputs || matches!(value.series, VersionedFields::SignedSlots(..));
         let (roster_version, list_program) = match value.series {
             VersionedFields::RosterVersion(.., version)
             | VersionedFields::FixedMinimum(.., version) => (version, None),
             VersionedFields::ListProgram(.., version, digest) => (version, Some(digest)),
-            VersionedFields::SignedSlots(.., version, digest, _) => (version, digest),
+            VersionedFields::SignedSlots(.., version, digest, _)
+            | VersionedFields::CodedInputs(.., version, digest, _) => (version, digest),
             _ => (0, None),
         };
         let (is_filtered_first, kept_options) = match &value.series {
@@ -178,7 +198,8 @@ impl From<EncodedSpecification> for Specification {
             | VersionedFields::RosterVersion(.., is_filtered_first, options, _)
             | VersionedFields::FixedMinimum(.., is_filtered_first, options, _)
             | VersionedFields::ListProgram(.., is_filtered_first, options, _, _)
-            | VersionedFields::SignedSlots(.., is_filtered_first, options, _, _, _) => {
+            | VersionedFields::SignedSlots(.., is_filtered_first, options, _, _, _)
+            | VersionedFields::CodedInputs(.., is_filtered_first, options, _, _, _) => {
                 (*is_filtered_first, options.clone())
             }
             fields => (
@@ -204,7 +225,8 @@ impl From<EncodedSpecification> for Specification {
             | VersionedFields::RosterVersion(series, waits_for_deadline, origin, ..)
             | VersionedFields::FixedMinimum(series, waits_for_deadline, origin, ..)
             | VersionedFields::ListProgram(series, waits_for_deadline, origin, ..)
-            | VersionedFields::SignedSlots(series, waits_for_deadline, origin, ..) => {
+            | VersionedFields::SignedSlots(series, waits_for_deadline, origin, ..)
+            | VersionedFields::CodedInputs(series, waits_for_deadline, origin, ..) => {
                 (series, waits_for_deadline, origin)
             }
         };
@@ -220,6 +242,7 @@ impl From<EncodedSpecification> for Specification {
             min_bank_count: value.min_bank_count,
             has_fixed_minimum,
             has_signed_slots,
+            has_coded_inputs,
             currency: value.currency,
             as_of: value.as_of,
             series: series.map(|(period, max_input_age, alignment)| Series {
@@ -252,6 +275,7 @@ pub(super) mod tests {
             is_filtered_first: false,
             has_fixed_minimum: false,
             has_signed_slots: false,
+            has_coded_inputs: false,
             list_program: None,
             counterparties: None,
             recipients: Vec::new(),

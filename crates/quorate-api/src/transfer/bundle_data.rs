@@ -1,10 +1,13 @@
 //! The encoding of a bundle in a transfer.
 
 use bytes::Bytes;
+use quorate_math::{CodedScheme, SharingParameters};
 use quorate_types::ids::{PartyId, append_encoding};
+
 use serde::Deserialize;
 
 use super::packing::PackedPart;
+use crate::coded_input::CodedInput;
 
 /// The content of a transfer.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -39,6 +42,23 @@ impl BundleData {
             1 => Some(vec![payload]),
             count if count == party_count => Self::from_payload(&payload).map(Self::into_payloads),
             _ => None,
+        }
+    }
+
+    /// Replaces the public vector of a coded input by one piece per party, and changes no other bundle.
+    pub fn split_public_vector(self, parameters: SharingParameters) -> Self {
+        let find_pieces = || {
+            let [public] = self.part_lists.as_array::<1>()?[0].as_array()?;
+            CodedInput::is_coded(&self.header).then_some(())?;
+            CodedInput::split_public_vector(&self.header, &CodedScheme::new(parameters), public)
+                .ok()
+        };
+        match find_pieces() {
+            Some(pieces) => Self {
+                part_lists: pieces.into_iter().map(|piece| vec![piece]).collect(),
+                ..self
+            },
+            None => self,
         }
     }
 

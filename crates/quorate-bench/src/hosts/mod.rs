@@ -109,7 +109,7 @@ impl<'a> Host<'a> {
         Ok(Self {
             options,
             client: NetworkClient::connect_from_file(&cluster.get_client_config_path(member))?,
-            cluster: Arc::new(CommandCluster::from_cluster(cluster, executable)),
+            cluster: Arc::new(CommandCluster::from_cluster(cluster, executable, options)),
             party,
             banks,
         })

@@ -33,6 +33,7 @@ pub struct CommandCluster {
     #[deref(forward)]
     cluster: TemporaryCluster,
     executable: PathBuf,
+    has_coded_inputs: bool,
 }
 
 /// The times of an `input submit` process that has exited with status 0.
@@ -85,6 +86,7 @@ impl CommandCluster {
         let mut cluster = Self::from_cluster(
             TemporaryCluster::adopt_cluster(directory, &executable)?,
             executable,
+            options,
         );
         let hourly = &options.hourly;
         if options.settings.is_empty() && hourly.loss_percent.is_none() {
@@ -106,11 +108,12 @@ impl CommandCluster {
     }
 
     /// Drives `cluster`, whose parties the caller starts.
-    pub fn from_cluster(cluster: TemporaryCluster, executable: PathBuf) -> Self {
+    pub fn from_cluster(cluster: TemporaryCluster, executable: PathBuf, options: &Options) -> Self {
         Self {
             network: None,
             cluster,
             executable,
+            has_coded_inputs: options.hourly.coded_inputs,
         }
     }
 
@@ -136,6 +139,7 @@ impl CommandCluster {
             command.arg("--reports").arg(path);
         }
         command.arg(format!("--top={}", selection.top_count));
+        command.args(self.has_coded_inputs.then_some("--coded-inputs"));
         let holder_count = selection.min_holder_count;
         command.args((holder_count > 0).then(|| format!("--min-holders={holder_count}")));
         command.args(period.map(|period| format!("--every={}s", period.as_secs())));

@@ -23,6 +23,9 @@ pub struct HourlyOptions {
     /// Creates each report with this `--min-holders`
     #[arg(long, value_name = "M", default_value_t = 0)]
     pub min_holders: usize,
+    /// Creates each report with coded inputs
+    #[arg(long)]
+    pub coded_inputs: bool,
     /// Starts each submission at a random time within this interval
     #[arg(long, value_name = "DURATION", default_value = "0s", value_parser = humantime::parse_duration)]
     pub spread: Duration,

@@ -65,6 +65,12 @@ pub struct JobParameters {
     pub as_of: Option<Timestamp>,
     /// Makes the job recur.
     pub series: Option<Series>,
+    /// Whether the banks upload the inputs of a report or a set in the coded form.
+    ///
+    /// At 100 parties that cuts an upload from 21 MB to 0.6 MB, and a party stores 28 kB of it instead of 330. It is off,
+    /// and no command selects it, until the steps in `journal/coded-inputs.md` are done.
+    #[doc(hidden)]
+    pub has_coded_inputs: bool,
 }
 
 impl JobParameters {
@@ -84,6 +90,7 @@ impl JobParameters {
             currency: None,
             as_of: None,
             series: None,
+            has_coded_inputs: false,
         }
     }
 
@@ -191,6 +198,7 @@ impl JobParameters {
             is_filtered_first: false,
             has_fixed_minimum: false,
             has_signed_slots: true,
+            has_coded_inputs: self.has_coded_inputs && !matches!(self.program, Program::Custom(_)),
             list_program: find_list_program(&self.program),
             counterparties: list.as_ref().map(|list| list.root.0),
             recipients,

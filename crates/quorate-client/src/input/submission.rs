@@ -599,7 +599,10 @@ fn build_upload(
                 Program::ReportSet(set) => set.get_input_parameters().encode_input(values)?,
                 Program::Custom(program) => program.encode_input(bank.to_index(), values)?,
             };
-            format.build_upload(identity, &cleartext, &mut random)?
+            match job.instance.get_specification().has_coded_inputs {
+                true => format.build_coded_upload(identity, &cleartext, &mut random)?,
+                false => format.build_upload(identity, &cleartext, &mut random)?,
+            }
         }
     };
     Ok((upload.data.into_payloads(), upload.bundle, fingerprint))

@@ -36,7 +36,7 @@ impl CodedScheme {
             seed_subsets: list_seed_subsets(parameters),
             code: ReedSolomon::with_counts(
                 FIELD,
-                compute_dimension(parameters),
+                Self::compute_dimension(parameters),
                 parameters.party_count,
             ),
         }
@@ -49,7 +49,20 @@ impl CodedScheme {
 
     /// Returns d, the number of pieces that determine the public vector.
     pub fn get_dimension(&self) -> usize {
-        compute_dimension(self.parameters)
+        Self::compute_dimension(self.parameters)
+    }
+
+    /// Returns d. Of the 2t+1 parties that have signed a receipt, this many keep their pieces after t lost disks,
+    /// after n-(2t+1) failures, and after the 4t+1-n rollbacks that a register tolerates.
+    pub fn compute_dimension(parameters: SharingParameters) -> usize {
+        let SharingParameters {
+            party_count,
+            threshold,
+            ..
+        } = parameters;
+        (threshold + 1)
+            .min(4 * threshold + 2 - party_count)
+            .min(party_count - 2 * threshold)
     }
 
     /// Returns the layout of an input of `row_count` elements.
@@ -183,6 +196,11 @@ impl CodedScheme {
         self.interpolate_tags(tags, [FIELD.get_evaluation_point(party)])
     }
 
+    /// Returns the tags of the shares of the first 2t+1 parties, among the `tags` of a header.
+    pub fn select_share_tags<'a>(&self, tags: &'a [u8]) -> &'a [u8] {
+        self.split_tags(tags).1
+    }
+
     /// Returns the tags of the mask share of `party`, from the `tags` of a header.
     pub fn derive_mask_tags(&self, tags: &[u8], party: ShareIndex) -> Vec<u8> {
         let mut mask_tags = self.derive_share_tags(tags, party);
@@ -308,19 +326,6 @@ impl CodedScheme {
             .expect("the tags have 2t+1 shares of one size");
         output
     }
-}
-
-/// Of the 2t+1 parties that have signed a receipt, this many keep their pieces after t lost disks, after
-/// n-(2t+1) failures, and after the 4t+1-n rollbacks that a register tolerates.
-fn compute_dimension(parameters: SharingParameters) -> usize {
-    let SharingParameters {
-        party_count,
-        threshold,
-        ..
-    } = parameters;
-    (threshold + 1)
-        .min(4 * threshold + 2 - party_count)
-        .min(party_count - 2 * threshold)
 }
 
 fn iter_points(parties: impl Iterator<Item = usize>) -> impl Iterator<Item = u64> {

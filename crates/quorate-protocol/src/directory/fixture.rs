@@ -5,6 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use quorate_agreement::register::testing::Cluster;
 use quorate_agreement::register::{RegisterKey, Registers, RemovalKind};
+use quorate_api::coded_input::CodedParty;
 use quorate_api::job_id::JobId;
 use quorate_api::pairwise_keys::PairwiseKeys;
 use quorate_api::plan::{Closing, SlotValue};
@@ -26,7 +27,7 @@ use super::tests::build_plan;
 use super::{DecodedProgram, Directory, Job, JobRegister, JobRegisters, KeyEpochs, ProgramLoader};
 use crate::action::Outbox;
 use crate::context::Context;
-use crate::inputs::{InputSums, MaskedInputs};
+use crate::inputs::{InputSums, MaskedInputs, Reductions};
 use crate::migration::register_index::migrate_index;
 use crate::results::Results;
 use crate::runs::{Outcomes, Resources};
@@ -85,11 +86,19 @@ pub(crate) fn create_resources(context: &mut Context) -> Resources {
     directory.programs.load_program(context, &mut content, &job);
     directory.jobs.insert(get_job_id(), job);
     directory.index_open_job(&get_job_id());
+    let keys = Arc::new(PairwiseKeys::new(&roster, &identity, context.party));
+    let random = &mut quorate_types::entropy::Entropy::from([0; 32]);
+    let party = Arc::new(CodedParty::new(keys.clone(), random));
     Resources {
         directory,
+        reductions: Reductions::new(party.clone(), &stored, random),
         content,
         outcomes: Outcomes::new(context.party, identity.clone()),
-        inputs: Box::new(MaskedInputs::new(roster.clone().into(), identity.clone())),
+        inputs: Box::new(MaskedInputs::new(
+            roster.clone().into(),
+            identity.clone(),
+            party,
+        )),
         sums: InputSums::new(EngineConfig::default().memory_budget_bytes),
         preparations: Preparations::new(
             &MaskedBundles,
@@ -98,11 +107,7 @@ pub(crate) fn create_resources(context: &mut Context) -> Resources {
             identity.clone(),
             [0; 32].into(),
         ),
-        results: Results::new(
-            Arc::new(PairwiseKeys::new(&roster, &identity, context.party)),
-            roster.get_epoch(),
-            &stored,
-        ),
+        results: Results::new(keys, roster.get_epoch(), &stored),
         engine: Engine::new(
             EngineConfig::default(),
             &quorate_engine::engine::PRSS_PROPERTIES,

@@ -14,6 +14,7 @@ const AMENDMENT: u8 = 4;
 const PREPARATION: u8 = 64;
 const END_TIME: u8 = 65;
 const INHERITED_OUTCOME: u8 = 66;
+const SUM: u8 = 67;
 const OUTCOME: u8 = 128;
 const DEALING: u8 = 129;
 
@@ -43,6 +44,8 @@ pub(crate) enum JobRegister {
     EndTime,
     /// Decides how the job has ended in the previous roster epoch.
     InheritedOutcome,
+    /// Decides the sharing of the sum of coded inputs whose ID starts with these words.
+    Sum { id_prefix: [u32; 3] },
     /// Decides whether the job has finished or failed.
     Outcome,
     /// Decides the engine's dealing register `index`, after the occurrence's own amendments.
@@ -95,6 +98,7 @@ impl JobRegister {
             } => (PREPARATION, [amendment_count, attempt, compiler_version]),
             Self::EndTime => (END_TIME, [0; 3]),
             Self::InheritedOutcome => (INHERITED_OUTCOME, [0; 3]),
+            Self::Sum { id_prefix } => (SUM, id_prefix),
             Self::Outcome => (OUTCOME, [0; 3]),
             Self::Dealing {
                 compiler_version,
@@ -137,6 +141,7 @@ impl JobRegister {
             },
             (END_TIME, [0, 0, 0]) => Self::EndTime,
             (INHERITED_OUTCOME, [0, 0, 0]) => Self::InheritedOutcome,
+            (SUM, id_prefix) => Self::Sum { id_prefix },
             (OUTCOME, [0, 0, 0]) => Self::Outcome,
             (DEALING, [amendment_count, index, compiler_version]) => Self::Dealing {
                 compiler_version,

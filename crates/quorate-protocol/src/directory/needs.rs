@@ -64,7 +64,8 @@ impl JobNeeds {
 
 impl Job {
     fn list_bundle_needs(&self, bundle: &BundleId) -> Vec<Need> {
-        let header_kind = match self.get_roster().get_parameters().is_dealt {
+        // A dealt or a coded header names this party's own blobs.
+        let header_kind = match bundle.parts.is_empty() {
             true => BlobKind::Header,
             false => BlobKind::Input,
         };

@@ -32,6 +32,7 @@ pub(crate) fn build_plan() -> Plan {
         is_filtered_first: false,
         has_fixed_minimum: false,
         has_signed_slots: false,
+        has_coded_inputs: false,
         list_program: None,
         kept_options: Default::default(),
         origin: Default::default(),

@@ -19,7 +19,9 @@ use super::message::Query;
 use super::predecessor::Predecessor;
 use crate::context::Context;
 use crate::directory::{Directory, verify_late_approval};
-use crate::inputs::{Consumer, InputRequest, PartDescriptor, PartId, ResharedInputs, SavedInput};
+use crate::inputs::{
+    Consumer, InputRequest, PartDescriptor, PartId, ResharedInputs, SavedInput, describe_rows,
+};
 use crate::resharing::{Dealer, Item, OldShare};
 use crate::runs::Resources;
 
@@ -150,7 +152,25 @@ impl InputSupply {
             let is_stored = resources
                 .inputs
                 .is_stored(&resources.content, &input.bundle);
-            if let Some(time) = previous_loads
+            if (resources.inputs.get_own_shares())
+                .is_some_and(|shares| shares.is_coded(part.header))
+            {
+                if load_count < MAX_LOAD_COUNT
+                    && let Some(successor) =
+                        resources.directory.get_members().get_certified_successor()
+                    && let Some(verify_share) = (resources.reductions).request_input_share(
+                        context.now,
+                        (part.header, urgency),
+                        describe_rows,
+                    )
+                {
+                    dealer.add_share(
+                        context,
+                        (item, successor.get_parameters().threshold),
+                        verify_share,
+                    );
+                }
+            } else if let Some(time) = previous_loads
                 .remove(&part)
                 .filter(|&time| context.now < time)
             {
@@ -193,6 +213,7 @@ impl InputSupply {
             let mut data = Buffer::new(length * field.get_element_size_bytes());
             shares.write_shares(0, &mut data);
             Some(OldShare {
+                coded: None,
                 field,
                 descriptor: encode_value(&PartDescriptor {
                     field,

@@ -258,6 +258,9 @@ impl HandoverTarget {
                     .for_each(|inputs| inputs.record_denial(part)),
                 // The registers give all parties the same order of inputs.
                 ResharingEvent::Announced(Item::Input(_)) => {}
+                ResharingEvent::Reshared(Item::Sum(_), _)
+                | ResharingEvent::Lost(Item::Sum(_))
+                | ResharingEvent::Announced(Item::Sum(_)) => {}
             }
         }
     }

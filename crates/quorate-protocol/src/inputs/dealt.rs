@@ -1,4 +1,4 @@
-//! This party's explicit shares of inputs, with dealt randomness.
+//! This party's explicit shares of inputs, with dealt randomness, and its pieces of coded inputs in both modes.
 //!
 //! A slot names only the header of such an input, which is replicated like any blob. The header
 //! names this party's corrections, which no other party has; `share_repair` restores them.
@@ -10,6 +10,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use itertools::Itertools;
+use quorate_api::bundle::BundleError;
+use quorate_api::coded_input::{CodedInput, CodedParty};
 use quorate_api::dealt_bundle::{DealtHeader, DealtPart};
 use quorate_api::input_shares::InputShares;
 use quorate_api::input_upload::ReceiverKeys;
@@ -25,6 +27,7 @@ use quorate_types::ids::{Digest, PartyId};
 use quorate_types::roster::LiveRoster;
 use quorate_types::time::Timestamp;
 
+use super::coded_terms::CodedTerms;
 use super::dealt_headers::DealtHeaders;
 use super::retries::InputRetries;
 use super::share_repair::{ChunkId, RepairMessage, RepairOutput, ShareRepair};
@@ -64,6 +67,7 @@ pub(crate) struct DealtInputs {
     cache: BlobCache,
     repair: ShareRepair,
     checks: SharingChecks,
+    terms: CodedTerms,
     /// The parts that a client waits for, and until when.
     expedited_parts: (Vec<PartId>, Timestamp),
 }
@@ -71,6 +75,10 @@ pub(crate) struct DealtInputs {
 impl InputStore for DealtInputs {
     fn get_receiver_keys(&self, _: PartyId) -> ReceiverKeys {
         ReceiverKeys::Dealt(self.keys.clone())
+    }
+
+    fn get_own_shares(&mut self) -> Option<&mut DealtInputs> {
+        Some(self)
     }
 
     fn count_parts(&self, bundle: &BundleId) -> Option<usize> {
@@ -85,9 +93,7 @@ impl InputStore for DealtInputs {
         request: InputRequest,
     ) {
         let (header, index) = (input.bundle.header.digest, request.input.part);
-        let reader = Reader::Job(request.consumer, request.input);
-        let schedule = (request.priority, request.backoff);
-        self.read_share(context, content, PartId { header, index }, reader, schedule);
+        self.load_part(context, content, PartId { header, index }, request);
     }
 
     fn take_due_retries(&mut self, now: Timestamp) -> Vec<InputRequest> {
@@ -124,8 +130,8 @@ impl InputStore for DealtInputs {
             || self.checks.has_failed(header)
     }
 
-    fn list_share_blobs(&self, header: Digest) -> Option<Vec<Digest>> {
-        let parts = self.headers.get_parts(header)?;
+    fn list_share_blobs(&self, bundle: &BundleId) -> Option<Vec<Digest>> {
+        let parts = self.headers.get_parts(bundle.header.digest)?;
         Some(parts.iter().filter_map(|part| part.correction).collect())
     }
 
@@ -134,6 +140,7 @@ impl InputStore for DealtInputs {
             self.headers.set_parts(context, content, digest, None);
             self.readers.retain(|id, _| id.header != digest);
             self.checks.remove_header(digest);
+            self.terms.retain_requests(|header, _| header != digest);
         }
     }
 
@@ -142,6 +149,7 @@ impl InputStore for DealtInputs {
             |reader| !matches!(reader, Reader::Job(other, _) if *other == consumer),
         );
         self.retries.cancel_requests(consumer);
+        self.terms.retain_requests(|_, other| other != consumer);
     }
 
     /// Handles a loaded blob, which may be a header or a correction.
@@ -152,6 +160,7 @@ impl InputStore for DealtInputs {
         digest: Digest,
         data: &Bytes,
     ) {
+        self.terms.handle_blob(context, digest, data);
         // The parts are cached, so a read that faulty memory has corrupted is repeated.
         if content.has_unknown_shares(digest) && Digest::from_bytes(data) == digest {
             return self.decode_header(context, content, digest, data);
@@ -164,7 +173,7 @@ impl InputStore for DealtInputs {
                 if data.len() as u64 > CHUNK_BYTES && self.readers[&id].keys().any(is_peer) {
                     self.cache.insert_blob(context.now, digest, data.clone());
                 }
-                self.serve_readers(context, id, part, Some(data.clone()));
+                self.serve_readers(context, content, id, part, Some(data.clone()));
             }
         }
     }
@@ -182,7 +191,7 @@ impl InputStore for DealtInputs {
         let mut all_ranks = BTreeMap::from_iter(awaited_parts.map(|id| (id.header, 0)));
         all_ranks.extend(ranks.iter());
         for (header, rank) in all_ranks {
-            if self.headers.get_parts(header).is_none() {
+            if content.has_unknown_shares(header) {
                 content.load_blob(context, header, Urgency::Ahead(rank).to_priority());
             }
             for (id, part, digest) in self.iter_corrections(header) {
@@ -250,14 +259,26 @@ impl InputStore for DealtInputs {
     ) {
         if let InputOutput::Unopened(request, error) = output {
             self.retries.add_request(context.now, request, &error);
+        } else if let InputOutput::WrongPiece(header, request) = output {
+            // A client can name any blob. The right piece is then repaired, like one that no party has.
+            self.rename_piece(
+                context,
+                content,
+                header,
+                Digest::from_value("quorate v6 missing piece", &header),
+            );
+            self.retries
+                .add_request(context.now, request, &BundleError::WrongParts);
         } else if let InputOutput::ShareHash(checker, id, hash) = output {
             if self.get_part(id).is_some() {
                 self.checks.set_hash(id, hash);
                 self.handle_check(context, content, checker, id, CheckMessage::Query);
             }
         } else if let InputOutput::ShareRepair(output) = output
+            && let header = output.get_part().header
             && let Some((digest, correction)) = self.advance_repair(context, output)
         {
+            self.rename_piece(context, content, header, digest);
             let now = context.get_wall_time();
             content.store_blob(context, digest, correction, now);
         }
@@ -325,10 +346,22 @@ impl InputStore for DealtInputs {
 }
 
 impl DealtInputs {
-    pub(crate) fn new(roster: LiveRoster, keys: Arc<PairwiseKeys>) -> Self {
+    /// Returns the store of explicit shares, which with dealt randomness also takes coded inputs.
+    pub(crate) fn new(roster: LiveRoster, party: Arc<CodedParty>) -> Self {
+        Self::with_repair(roster, ShareRepair::new(party.keys.clone()), party)
+    }
+
+    /// Returns a store that takes only coded inputs.
+    pub(super) fn with_pieces(roster: LiveRoster, party: Arc<CodedParty>) -> Self {
+        Self::with_repair(roster, ShareRepair::with_pieces(party.keys.clone()), party)
+    }
+
+    fn with_repair(roster: LiveRoster, repair: ShareRepair, party: Arc<CodedParty>) -> Self {
+        let keys = party.keys.clone();
         Self {
             roster,
-            repair: ShareRepair::new(keys.clone()),
+            repair,
+            terms: CodedTerms::new(party),
             checks: SharingChecks::new(keys.clone()),
             keys,
             headers: DealtHeaders::default(),
@@ -346,10 +379,61 @@ impl DealtInputs {
         digest: Digest,
         data: &[u8],
     ) {
-        let parts = DealtHeader::decode_parts(data, &self.roster, context.party).inspect_err(
+        let scheme = &self.terms.party.scheme;
+        let parts = match CodedInput::is_coded(data) {
+            true => CodedInput::decode_header(data, &self.roster, scheme).map(|input| {
+                vec![DealtPart::from_coded_piece(
+                    input.select_piece(scheme, context.party),
+                )]
+            }),
+            // With PRSS, the input of a bank that has no array in a program has no parts either.
+            false if !self.keys.parameters.is_dealt => Ok(Vec::new()),
+            false => DealtHeader::decode_parts(data, &self.roster, context.party),
+        };
+        let parts = parts.inspect_err(
             |error| tracing::error!(%digest, %error, "an input header does not decode"),
         );
         self.set_parts(context, content, digest, parts.unwrap_or_default());
+    }
+
+    /// Returns whether the input with `header` is known to be coded.
+    pub(crate) fn is_coded(&self, header: Digest) -> bool {
+        (self.get_part(PartId { header, index: 0 })).is_some_and(|part| part.coded_piece.is_some())
+    }
+
+    /// Starts to answer `request` with the part `id`.
+    pub(crate) fn load_part(
+        &mut self,
+        context: &mut Context,
+        content: &mut Content,
+        id: PartId,
+        request: InputRequest,
+    ) {
+        let reader = Reader::Job(request.consumer, request.input);
+        self.read_share(
+            context,
+            content,
+            id,
+            reader,
+            (request.priority, request.backoff),
+        );
+    }
+
+    /// Makes `blob` the piece of the input with `header`, if that is coded. No record keeps that, so a piece that
+    /// its header misnames is repaired after each restart.
+    fn rename_piece(
+        &mut self,
+        context: &mut Context,
+        content: &mut Content,
+        header: Digest,
+        blob: Digest,
+    ) {
+        if let Some(mut part) = self.get_part(PartId { header, index: 0 })
+            && part.coded_piece.is_some()
+            && part.correction.replace(blob) != Some(blob)
+        {
+            self.set_parts(context, content, header, vec![part]);
+        }
     }
 
     /// Serves and repairs `parts` as those of the input with `header`, which describes other ones if they are reshared.
@@ -478,13 +562,14 @@ impl DealtInputs {
         let cached = (part.correction).and_then(|digest| self.cache.get_blob(context.now, digest));
         match (part.correction, cached) {
             (Some(digest), None) => content.load_private_blob(context, digest),
-            (_, correction) => self.serve_readers(context, id, part, correction),
+            (_, correction) => self.serve_readers(context, content, id, part, correction),
         }
     }
 
     fn serve_readers(
         &mut self,
         context: &mut Context,
+        content: &mut Content,
         id: PartId,
         mut part: DealtPart,
         correction: Option<Bytes>,
@@ -494,6 +579,22 @@ impl DealtInputs {
             if part.lacks_proof && matches!(reader, Reader::Job(..)) {
                 (self.readers.entry(id).or_default()).insert(reader, (priority, backoff));
                 self.checks.start_check(id);
+                continue;
+            }
+            if let Reader::Job(consumer, input) = reader
+                && let Some((name, piece)) = part
+                    .coded_piece
+                    .and(part.correction)
+                    .zip(correction.clone())
+            {
+                let request = InputRequest {
+                    consumer,
+                    input,
+                    priority,
+                    backoff,
+                };
+                self.terms
+                    .load_header(context, content, id.header, (request, name, piece));
                 continue;
             }
             let (keys, correction) = (self.keys.clone(), correction.clone());
@@ -531,7 +632,6 @@ impl DealtInputs {
 mod tests {
     mod unproven;
 
-    use quorate_types::identity::Identity;
     use quorate_types::ids::PlanDigest;
 
     use super::*;
@@ -549,10 +649,9 @@ mod tests {
         let context = &mut create_context(&mut outbox);
         let mut resources = create_resources(context);
         while context.outbox.poll_action().is_some() {}
-        let identity = Identity::from_secret_bytes(&[1; 32]);
-        let keys = PairwiseKeys::new(resources.directory.get_roster(), &identity, context.party);
+        let party = resources.reductions.party.clone();
         test(
-            &mut DealtInputs::new(keys.roster.clone().into(), keys.into()),
+            &mut DealtInputs::new(party.keys.roster.clone().into(), party),
             context,
             &mut resources.content,
         );

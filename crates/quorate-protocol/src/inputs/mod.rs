@@ -1,10 +1,12 @@
 //! This party's shares of the banks' inputs.
 
+mod coded_terms;
 mod dealt;
 mod dealt_headers;
 mod groups;
 mod masked;
 mod opener;
+mod reduction;
 mod reshared;
 mod retries;
 mod share_repair;
@@ -15,11 +17,14 @@ mod tests;
 
 use std::collections::BTreeMap;
 use std::ops::Deref;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use quorate_api::bundle::BundleError;
+use quorate_api::coded_input::{CodedSum, CodedTerm};
 use quorate_api::input_shares::InputShares;
 use quorate_api::input_upload::ReceiverKeys;
+use quorate_api::job_id::JobId;
 use quorate_api::plan::{BundleId, InputRecord};
 use quorate_api::specification::JobInstance;
 use quorate_circuit::stage::InputId;
@@ -32,13 +37,16 @@ pub(crate) use self::dealt::DealtInputs;
 pub(crate) use self::dealt::PartId;
 pub(crate) use self::groups::InputGroups;
 pub(crate) use self::masked::MaskedInputs;
+use self::reduction::RangeOutput;
+pub use self::reduction::{ExchangeMessage, ReductionMessage};
+pub(crate) use self::reduction::{Reductions, SumSource, describe_rows};
 use self::reshared::Replacement;
 pub use self::reshared::has_reshared_input;
 pub(crate) use self::reshared::{PartDescriptor, ResharedInputs};
 use self::share_repair::RepairOutput;
 pub(crate) use self::share_repair::{Holders, RepairMessage, WINDOW_BYTES};
 use self::sharing_check::ShareHash;
-pub(crate) use self::sums::{InputSums, Sources};
+pub(crate) use self::sums::{InputSums, Sources, SummedGroup};
 use crate::context::Context;
 use crate::directory::Directory;
 
@@ -54,6 +62,12 @@ pub enum Consumer {
     Sum(u64),
     /// The dealer that reshares this part to the next epoch.
     Dealer(PartId),
+    /// The peers that need this party's sum of the coded inputs of this plan.
+    Peers(PlanDigest),
+    /// The exchange of the coded input with this header, which the next epoch needs.
+    Single(Digest),
+    /// The request with this number of the [`Reductions`].
+    Reduction(u64),
 }
 
 /// What a party needs to open a stored input.
@@ -97,6 +111,18 @@ pub enum InputOutput {
     ShareHash(PartyId, PartId, ShareHash),
     /// This party's encrypted share of a reshared part with its digest, unless it was corrupted in memory.
     Reshared(PartId, Replacement, Option<(Digest, Bytes)>),
+    /// Like `Reshared`, for the sum with this ID of this job.
+    ResharedSum(Digest, JobId, Replacement, Option<(Digest, Bytes)>),
+    /// The answer to an [`InputRequest`] for a coded input.
+    CodedTerm(Consumer, CodedTerm),
+    /// The blob that this header names as this party's piece is intact, but contradicts the header's tags.
+    WrongPiece(Digest, InputRequest),
+    /// A complete sum that has coded inputs.
+    SummedGroup(SummedGroup),
+    /// The sum of the coded input with this header alone.
+    SingleSum(Digest, Option<Arc<CodedSum>>),
+    /// A step of the exchange with this ID, for the range of rows with this index.
+    Range(Digest, u32, RangeOutput),
 }
 
 /// Derives shares from stored bundles: [`MaskedInputs`] with PRSS, [`DealtInputs`] otherwise. After a change of the
@@ -109,6 +135,11 @@ pub(crate) trait InputStore: Send {
     }
 
     fn get_reshared_mut(&mut self) -> Option<&mut ResharedInputs> {
+        None
+    }
+
+    /// Returns the store of the explicit shares and the coded pieces that were submitted to this epoch.
+    fn get_own_shares(&mut self) -> Option<&mut DealtInputs> {
         None
     }
 
@@ -131,9 +162,7 @@ pub(crate) trait InputStore: Send {
 
     /// Returns false if [`Self::load_input`] is known to need a peer for `bundle`.
     fn is_stored(&self, content: &Content, bundle: &BundleId) -> bool {
-        let shares = self
-            .list_share_blobs(bundle.header.digest)
-            .unwrap_or_default();
+        let shares = self.list_share_blobs(bundle).unwrap_or_default();
         (bundle.iter_content().map(|id| id.digest).chain(shares))
             .all(|digest| content.is_stored(digest))
     }
@@ -193,15 +222,15 @@ pub(crate) trait InputStore: Send {
     /// Repairs the oldest missing shares like those that a client waits for.
     fn expedite_repair(&mut self, now: Timestamp, content: &Content) {}
 
-    /// Returns the blobs besides its own that hold this party's share of the referenced `header`, or
+    /// Returns the blobs besides its own that hold this party's share of the referenced `bundle`, or
     /// `None` until they are known.
-    fn list_share_blobs(&self, header: Digest) -> Option<Vec<Digest>> {
+    fn list_share_blobs(&self, bundle: &BundleId) -> Option<Vec<Digest>> {
         Some(Vec::new())
     }
 
     /// Returns the blobs of the referenced `bundle` that this party must hold, and whether that is all of them.
     fn list_blobs(&self, content: &Content, bundle: &BundleId) -> (Vec<Digest>, bool) {
-        let share_blobs = self.list_share_blobs(bundle.header.digest);
+        let share_blobs = self.list_share_blobs(bundle);
         let blobs = (bundle.iter_content().map(|id| id.digest))
             .chain(share_blobs.iter().flatten().copied());
         (blobs.collect(), share_blobs.is_some())

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use quorate_agreement::register::Registers;
+use quorate_api::coded_input::CodedParty;
 use quorate_api::job_id::JobId;
 use quorate_api::pairwise_keys::PairwiseKeys;
 use quorate_api::request::RequestBody;
@@ -35,7 +36,7 @@ use crate::handover::keys::{build_seal_rules, needs_witnesses, select_proof_requ
 use crate::handover::{HandoverSource, HandoverTarget};
 use crate::inputs::{
     Consumer, DealtInputs, InputOutput, InputRequest, InputStore, InputSums, MaskedInputs,
-    ResharedInputs,
+    Reductions, ResharedInputs,
 };
 use crate::inventory::Inventory;
 use crate::key_setup::KeySetup;
@@ -75,7 +76,7 @@ impl Mode {
         config: &PartyConfig,
         roster: &LiveRoster,
         key_setup: KeySetup,
-        keys: Arc<PairwiseKeys>,
+        party: Arc<CodedParty>,
     ) -> Self {
         let identity = &config.identity;
         if roster.get_parameters().is_dealt {
@@ -85,7 +86,7 @@ impl Mode {
                 key_setup: None,
                 randomness: Randomness::Dealt(dealing_keys.into(), BTreeMap::new()),
                 properties: &DEALT_PROPERTIES,
-                inputs: Box::new(DealtInputs::new(roster.clone(), keys)),
+                inputs: Box::new(DealtInputs::new(roster.clone(), party)),
                 bundles: &DealtBundles,
                 upload_strategy: Strategy::Direct,
             };
@@ -94,7 +95,7 @@ impl Mode {
             key_setup: Some(key_setup),
             randomness: Randomness::Prss,
             properties: &PRSS_PROPERTIES,
-            inputs: Box::new(MaskedInputs::new(roster.clone(), identity.clone())),
+            inputs: Box::new(MaskedInputs::new(roster.clone(), identity.clone(), party)),
             bundles: &MaskedBundles,
             upload_strategy: Strategy::Adaptive,
         }
@@ -125,7 +126,9 @@ impl Components {
         let setup = KeySetup::new(party, roster(), identity(), random.fork_source());
         let pairwise_keys = Arc::new(PairwiseKeys::new(&config.roster, &config.identity, party));
         let live_roster = LiveRoster::new(roster());
-        let mode = Mode::from_config(&config, &live_roster, setup, pairwise_keys.clone());
+        let coded_random = &mut random.derive_source();
+        let coded_party = Arc::new(CodedParty::new(pairwise_keys.clone(), coded_random));
+        let mode = Mode::from_config(&config, &live_roster, setup, coded_party.clone());
         let keys = KeyEpochs::new(mode.key_setup, config.directory.key_rotation_period);
         let members = Members::new(party, live_roster.clone(), identity());
         let mut directory = Directory::new(
@@ -154,11 +157,12 @@ impl Components {
                 0 => mode.inputs,
                 _ => Box::new(ResharedInputs::new(
                     mode.inputs,
-                    (live_roster.clone(), pairwise_keys.clone()),
+                    (live_roster.clone(), coded_party.clone()),
                     stored,
                 )),
             },
             sums: InputSums::new(config.engine.memory_budget_bytes),
+            reductions: Reductions::new(coded_party, stored, coded_random),
             preparations,
             engine: Engine::new(
                 config.engine,
@@ -243,6 +247,12 @@ impl Components {
             Results(message) => {
                 let may_have_snapshot = |plan| resources.engine.may_have_snapshot(plan);
                 (resources.results).handle_message(context, peer, message, may_have_snapshot)
+            }
+            Reduction(message) => resources.handle_reduction_message(context, peer, message),
+            Resharing(message) if message.has_sums() => {
+                if let Some(dealt) = &mut resources.reductions.dealt {
+                    dealt.handle_announcements(context.now, peer, message)
+                }
             }
             Resharing(message) => {
                 if let Some(target) = &mut self.target {
@@ -331,6 +341,7 @@ impl Components {
         resources.content.handle_peer_returned(context, peer);
         self.service.get_uploads_mut().handle_peer_returned(peer);
         resources.inputs.handle_peer_returned(context, peer);
+        resources.reductions.handle_peer_returned();
         resources.results.handle_peer_returned(context, peer);
         resources.preparations.handle_peer_returned(context, peer);
         (self.runs).handle_peer_returned(context, &resources.engine, peer);
@@ -349,6 +360,9 @@ impl Components {
         }
         if let Some(inputs) = resources.inputs.get_reshared_mut() {
             inputs.handle_written(write, result.is_ok());
+        }
+        if let Some(dealt) = &mut resources.reductions.dealt {
+            dealt.handle_written(write, result.is_ok());
         }
         if resources.engine.handle_written(context, write, result) {
             return;
@@ -402,6 +416,9 @@ impl Components {
                 InputOutput::Shares(Consumer::Dealer(part), _, shares) => {
                     let HandoverSource { inputs, dealer, .. } = &mut self.source;
                     inputs.deal_shares(context, (resources, dealer), part, shares);
+                }
+                InputOutput::SummedGroup(group) => {
+                    self.runs.reduce_group(context, resources, group)
                 }
                 output => resources.handle_input_output(context, output),
             },

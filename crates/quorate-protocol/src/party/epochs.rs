@@ -65,7 +65,18 @@ impl Components {
         }
     }
 
-    pub(super) fn handle_resharing_output(&mut self, context: &Context, output: ResharingOutput) {
+    pub(super) fn handle_resharing_output(
+        &mut self,
+        context: &mut Context,
+        output: ResharingOutput,
+    ) {
+        let reductions = &mut self.resources.reductions;
+        if let ResharingOutput::Dealing(item, None) = output {
+            reductions.discard_share(item);
+        }
+        if let Some(dealt) = reductions.dealt.as_mut().filter(|_| output.has_sums()) {
+            return dealt.handle_resharing_output(context, output);
+        }
         match (output, &mut self.target) {
             (ResharingOutput::Dealing(item, dealing), _) => {
                 self.source.dealer.add_dealing(context.now, item, dealing)

@@ -39,7 +39,7 @@ pub(super) fn compute_piece(
     piece
 }
 
-fn list_indices(parties: PartySet) -> Vec<ShareIndex> {
+pub(super) fn list_indices(parties: PartySet) -> Vec<ShareIndex> {
     parties.iter().map(PartyId::to_share_index).collect()
 }
 
@@ -85,7 +85,7 @@ pub(super) enum Verdict {
     WrongDealers(PartySet),
 }
 
-/// Opens the parity checks of `dealers` from the new parties' `shares`, which include that of `party`.
+/// Opens the checks of `dealers` from the new parties' `shares`, the first of which is that of `party`.
 pub(super) fn open_checks(
     field: Field,
     dealers: PartySet,
@@ -93,7 +93,8 @@ pub(super) fn open_checks(
     mut shares: Vec<(ShareIndex, &[u8])>,
 ) -> Verdict {
     let threshold = dealers.len() / 2;
-    shares.retain(|(_, share)| share.len() == threshold * HASH_BYTES);
+    let size_bytes = shares[0].1.len();
+    shares.retain(|(_, share)| share.len() == size_bytes);
     let Some(wrong_parties) = locate_wrong_shares(field, new_threshold, &shares) else {
         return Verdict::Undecided;
     };
@@ -107,6 +108,15 @@ pub(super) fn open_checks(
     };
     if checks.iter().all(|&byte| byte == 0) {
         return Verdict::Correct;
+    }
+    // A coded sharing has one check per dealer.
+    if size_bytes == dealers.len() * HASH_BYTES {
+        let checks = dealers.iter().zip(checks.chunks(HASH_BYTES));
+        return Verdict::WrongDealers(
+            checks
+                .filter_map(|(dealer, check)| (check != [0; HASH_BYTES]).then_some(dealer))
+                .collect(),
+        );
     }
     // After t+1 zeros, the checks differ from the errors of the hashes by a polynomial of degree t.
     let word = [vec![0; (threshold + 1) * HASH_BYTES], checks].concat();

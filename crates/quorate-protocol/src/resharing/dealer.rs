@@ -16,6 +16,7 @@ use rand::{CryptoRng, Rng};
 use zeroize::Zeroizing;
 
 use super::algebra::{compute_piece, compute_twice};
+use super::coded::CodedSharing;
 use super::message::{
     CHUNK_BYTES, DealerAnswer, DealerQuery, Item, Offer, OldSharing, Piece, Request,
     ResharingOutput,
@@ -43,6 +44,8 @@ pub(crate) struct OldShare {
     /// Public, and may differ between the parties.
     pub annotation: Bytes,
     pub data: Bytes,
+    /// Set by [`Self::from_coded`].
+    pub coded: Option<CodedSharing>,
 }
 
 /// A share with the seeds of its polynomials.
@@ -62,9 +65,10 @@ impl Dealing {
             field: share.field,
             size_bytes: share.data.len(),
             descriptor: share.descriptor,
+            coded: share.coded,
         };
         let item_key = derive_seed(secret, &encode_value(&(item, degree, &sharing)));
-        let chunks = share.data.chunks(CHUNK_BYTES).enumerate();
+        let chunks = share.data.chunks(sharing.get_chunk_bytes()).enumerate();
         let chunk_seeds = Vec::from_iter(chunks.map(|chunk| derive_chunk_seed(&item_key, chunk)));
         let mut hasher = blake3::Hasher::new_derive_key("quorate v4 dealing of a share");
         (chunk_seeds.iter()).for_each(|seed| _ = hasher.update(&**seed));
@@ -197,7 +201,7 @@ impl Dealer {
             let secret = self.secret.clone();
             (context.outbox).spawn_task(requested.urgency.to_priority(), move || {
                 let deal_share = || Some(Dealing::new(&secret, (item, degree), verify_share()?));
-                ResharingOutput::Dealing(item, compute_twice(deal_share))
+                ResharingOutput::Dealing(item, compute_twice(deal_share).map(Arc::new))
             });
         }
     }
@@ -212,12 +216,17 @@ impl Dealer {
     }
 
     /// Applies [`ResharingOutput::Dealing`].
-    pub(crate) fn add_dealing(&mut self, now: Timestamp, item: Item, dealing: Option<Dealing>) {
+    pub(crate) fn add_dealing(
+        &mut self,
+        now: Timestamp,
+        item: Item,
+        dealing: Option<Arc<Dealing>>,
+    ) {
         if let Some(requested) = self.items.get_mut(&item) {
             if dealing.is_none() {
                 tracing::warn!(?item, "a share was corrupted in memory, and is not dealt");
             }
-            requested.state = State::Verified(dealing.map(Arc::new));
+            requested.state = State::Verified(dealing);
             requested.expires_at = now + ANNOUNCEMENT_LIFETIME;
         }
     }
@@ -237,7 +246,10 @@ impl Dealer {
                 for (receiver, index) in std::mem::take(&mut requested.pieces) {
                     let batch = batches.entry((receiver, urgency)).or_default();
                     batch.chunks.push((dealing.clone(), index));
-                    batch.size_bytes += dealing.data.len();
+                    batch.size_bytes += dealing
+                        .data
+                        .len()
+                        .min(dealing.offer.sharing.get_chunk_bytes());
                     if batch.size_bytes >= CHUNK_BYTES {
                         std::mem::take(batch).spawn_task(context, (receiver, urgency));
                     }

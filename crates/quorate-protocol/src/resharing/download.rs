@@ -38,9 +38,8 @@ impl ResharedVector {
     pub(crate) fn assemble_share(&self) -> Option<Zeroizing<Vec<u8>>> {
         let chunks = Vec::from_iter(self.chunks.iter().map(|chunk| &chunk.share[..]));
         let share = Zeroizing::new(chunks.concat());
-        let digests = share
-            .chunks(super::message::CHUNK_BYTES)
-            .map(Digest::from_bytes);
+        let chunk_bytes = chunks.first().map_or(1, |chunk| chunk.len().max(1));
+        let digests = share.chunks(chunk_bytes).map(Digest::from_bytes);
         (digests.eq(self.chunks.iter().map(|chunk| chunk.digest))).then_some(share)
     }
 }
@@ -80,6 +79,11 @@ impl Download {
         };
         let offers: BTreeMap<_, _> = dealers.iter().map(find_offer).collect::<Option<_>>()?;
         let dealings = Vec::from_iter(offers.values().map(|offer| offer.dealing));
+        let check_count = if sharing.coded.is_some() {
+            dealers.len()
+        } else {
+            dealers.len() / 2
+        };
         Some(Self {
             id: Digest::from_value("quorate v4 resharing", &(item, &sharing, dealers, dealings)),
             sharing,
@@ -89,7 +93,7 @@ impl Download {
             next_chunk_index: 0,
             open_chunks: BTreeMap::new(),
             combined_chunks: Some(BTreeMap::new()),
-            checks: vec![0; dealers.len() / 2 * LinearHash::OUTPUT_SIZE_BYTES],
+            checks: vec![0; check_count * LinearHash::OUTPUT_SIZE_BYTES],
         })
     }
 
@@ -142,11 +146,17 @@ impl Download {
             && chunk.pieces.len() == self.dealers.len())
         .then_some(())?;
         let (item, id, dealers, field) = (self.item, self.id, self.dealers, self.sharing.field);
-        let pieces = Vec::from_iter(chunk.pieces.values().cloned());
+        let (pieces, coded) = (
+            Vec::from_iter(chunk.pieces.values().cloned()),
+            self.sharing.coded.clone(),
+        );
         context.outbox.spawn_task(priority, move || {
             let pieces = Vec::from_iter(pieces.iter().map(|piece| &piece[..]));
             let chunk = compute_twice(|| {
-                let (share, checks) = combine_pieces(field, (dealers, &pieces), (&id.0, index));
+                let (share, checks) = match &coded {
+                    Some(coded) => coded.combine_pieces((dealers, &pieces), index)?,
+                    None => combine_pieces(field, (dealers, &pieces), (&id.0, index)),
+                };
                 let digest = Digest::from_bytes(&share);
                 Some(CombinedChunk {
                     share,

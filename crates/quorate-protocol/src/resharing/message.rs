@@ -1,6 +1,7 @@
 //! The messages and the task outputs of the resharing.
 
 use std::ops::Range;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use quorate_math::Field;
@@ -8,6 +9,7 @@ use quorate_transfer::content::Urgency;
 use quorate_types::ids::{Digest, PartyId, PartySet, PlanDigest};
 use serde::{Deserialize, Serialize};
 
+use super::coded::CodedSharing;
 use super::dealer::Dealing;
 use super::download::CombinedChunk;
 
@@ -21,13 +23,15 @@ pub struct PartId {
     pub(crate) index: usize,
 }
 
-/// A vector that the old parties have shared with degree t.
+/// A vector that the old parties have shared.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Item {
     /// All views of the result of this plan.
     Result(PlanDigest),
     /// One part of a saved input.
     Input(PartId),
+    /// The sum of coded inputs with this ID. The old and the new parties are the same.
+    Sum(Digest),
 }
 
 /// The public description of an old sharing. Only the shares of dealers with equal ones are combined.
@@ -37,15 +41,22 @@ pub(super) struct OldSharing {
     pub size_bytes: usize,
     /// See [`super::OldShare::descriptor`].
     pub descriptor: Bytes,
+    /// Set if the sharing has degree 2t. Otherwise it has degree t.
+    pub coded: Option<CodedSharing>,
 }
 
 impl OldSharing {
+    pub(super) fn get_chunk_bytes(&self) -> usize {
+        (self.coded.as_ref()).map_or(CHUNK_BYTES, |coded| coded.chunk_bytes.max(1))
+    }
+
     pub(super) fn count_chunks(&self) -> usize {
-        self.size_bytes.div_ceil(CHUNK_BYTES)
+        self.size_bytes.div_ceil(self.get_chunk_bytes())
     }
 
     pub(super) fn get_chunk_range(&self, index: usize) -> Range<usize> {
-        index * CHUNK_BYTES..self.size_bytes.min((index + 1) * CHUNK_BYTES)
+        let chunk_bytes = self.get_chunk_bytes();
+        index * chunk_bytes..self.size_bytes.min((index + 1) * chunk_bytes)
     }
 }
 
@@ -67,6 +78,12 @@ pub struct Piece {
     pub(super) chunk_index: usize,
     /// The field elements.
     pub data: Bytes,
+}
+
+impl Piece {
+    pub(crate) fn get_item(&self) -> Item {
+        self.item
+    }
 }
 
 impl std::fmt::Debug for Piece {
@@ -125,9 +142,27 @@ pub struct Announcements {
 /// The output of a task of the resharing.
 pub enum ResharingOutput {
     /// An old party's dealing, unless its share did not verify.
-    Dealing(Item, Option<Dealing>),
+    Dealing(Item, Option<Arc<Dealing>>),
     /// Its pieces for this new party.
     Pieces(PartyId, Vec<Piece>),
     /// A new party's chunk with this index of the selection with this ID, unless two computations have differed.
     Chunk((Item, Digest, usize), Option<CombinedChunk>),
+}
+
+impl Announcements {
+    /// Returns whether the items are sums, which have a resharing of their own.
+    pub(crate) fn has_sums(&self) -> bool {
+        matches!(self.items.first(), Some((Item::Sum(_), _)))
+    }
+}
+
+impl ResharingOutput {
+    /// See [`Announcements::has_sums`].
+    pub(crate) fn has_sums(&self) -> bool {
+        let item = match self {
+            Self::Dealing(item, _) | Self::Chunk((item, ..), _) => Some(item),
+            Self::Pieces(_, pieces) => pieces.first().map(|piece| &piece.item),
+        };
+        matches!(item, Some(Item::Sum(_)))
+    }
 }

@@ -6,6 +6,7 @@
 
 mod algebra;
 mod attempt;
+mod coded;
 mod dealer;
 mod download;
 mod message;

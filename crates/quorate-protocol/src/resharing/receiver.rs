@@ -89,6 +89,11 @@ impl Resharing {
         })
     }
 
+    /// Returns whether [`Self::handle_tick`] has nothing to do.
+    pub(crate) fn is_idle(&self) -> bool {
+        self.attempts.is_empty() && self.announcements.is_empty()
+    }
+
     /// Returns the current timeout of a request to a dealer.
     pub(crate) fn get_timeout(&self) -> Duration {
         self.backoff.get_delay(SLOW_DEALER_TIMEOUTS)

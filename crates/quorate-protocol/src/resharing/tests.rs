@@ -122,6 +122,7 @@ impl Cluster {
             };
             dealer.add_share(context, (item, degree), move || {
                 Some(OldShare {
+                    coded: None,
                     field,
                     descriptor: vec![descriptor].into(),
                     annotation: Bytes::new(),

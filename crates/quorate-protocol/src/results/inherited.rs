@@ -89,6 +89,7 @@ impl Results {
             let (sharing, run) = (&record.sharing, &record.run);
             OutputShares::from_tagged_data(owner, sharing.clone(), run.clone(), data.clone())?;
             Some(OldShare {
+                coded: None,
                 field: sharing.format.get_field(),
                 descriptor: encode_value(sharing).into(),
                 annotation: encode_value(run).into(),

@@ -275,7 +275,7 @@ impl Runs {
             return;
         };
         let refusal = (resources.directory.get_job(id))
-            .and_then(|job| resources.describe_unapproved_inputs(job));
+            .and_then(|job| resources.describe_unusable_inputs(job));
         let Resources {
             directory,
             engine,

@@ -2,6 +2,7 @@
 
 mod archive;
 mod backlog;
+mod coded_sums;
 mod committed_results;
 mod execution;
 mod inherited;

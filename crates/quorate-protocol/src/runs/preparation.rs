@@ -254,7 +254,7 @@ impl Runs {
             context.now,
             preparations,
             &mut demands,
-            resources.sums.get_size_bytes(),
+            resources.sums.get_size_bytes() + resources.reductions.get_size_bytes(),
         );
         preparations.advance_jobs(
             context,

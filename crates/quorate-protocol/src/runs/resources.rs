@@ -8,14 +8,14 @@ use quorate_engine::decided_plan::Certainty;
 use quorate_engine::engine::{Engine, RunState, RunStatus};
 use quorate_engine::preparation::Preparations;
 use quorate_transfer::content::Content;
-use quorate_types::ids::{BankId, BankSet, PlanDigest};
+use quorate_types::ids::{BankId, BankSet, Digest, PlanDigest};
 use quorate_types::names::summarize_banks;
 use serde::Serialize;
 
 use super::Outcomes;
 use crate::context::Context;
 use crate::directory::{Directory, Job, JobRegister};
-use crate::inputs::{InputStore, InputSums};
+use crate::inputs::{InputStore, InputSums, Reductions};
 use crate::results::{ResultRecord, Results};
 
 /// None of these components holds another.
@@ -24,6 +24,7 @@ pub(crate) struct Resources {
     pub content: Content,
     pub(crate) inputs: Box<dyn InputStore>,
     pub(crate) sums: InputSums,
+    pub(crate) reductions: Reductions,
     pub preparations: Preparations,
     pub engine: Engine,
     pub results: Results,
@@ -103,6 +104,7 @@ impl Resources {
     pub(crate) fn is_input_lost(&self, bundle: &BundleId) -> bool {
         (bundle.iter_content()).any(|id| self.content.is_lost(id.digest))
             || self.inputs.is_lost(&self.content, bundle.header.digest)
+            || self.reductions.is_input_invalid(bundle.header.digest)
     }
 
     /// Discards the peers' denials of `bundle`, which may precede its upload to them.
@@ -135,20 +137,27 @@ impl Resources {
         })
     }
 
-    /// Returns the cause of the failure of an unended `job`, if it has inputs that may not move to this epoch.
-    pub(super) fn describe_unapproved_inputs(&self, job: &Job) -> Option<String> {
-        let inputs = self.inputs.get_reshared()?;
-        let banks = self.find_banks(job, |bundle| inputs.is_unapproved(bundle.header.digest));
-        let names = get_bank_names(
-            self.directory.get_roster(),
-            banks.iter().map(BankId::to_index),
-        );
-        (!names.is_empty()).then(|| {
-            format!(
-                "the saved inputs of {} cannot move to the current parties without their `quorate roster approve`",
-                summarize_banks(&names)
-            )
-        })
+    /// Returns the cause of the failure of an unended `job`, if it has inputs that may not move to this epoch, or
+    /// whose seeds are wrong.
+    pub(super) fn describe_unusable_inputs(&self, job: &Job) -> Option<String> {
+        let describe_inputs = |is_selected: &dyn Fn(Digest) -> bool, cause: &str| {
+            let banks = self.find_banks(job, |bundle| is_selected(bundle.header.digest));
+            let names = get_bank_names(
+                self.directory.get_roster(),
+                banks.iter().map(BankId::to_index),
+            );
+            (!names.is_empty())
+                .then(|| format!("the saved inputs of {} {cause}", summarize_banks(&names)))
+        };
+        let reshared = self.inputs.get_reshared();
+        describe_inputs(
+            &|header| reshared.is_some_and(|inputs| inputs.is_unapproved(header)),
+            "cannot move to the current parties without their `quorate roster approve`",
+        )
+        .or_else(|| describe_inputs(
+            &|header| self.reductions.is_input_invalid(header),
+            "are unusable: their clients have given wrong seeds to so many parties that no quorum has them all",
+        ))
     }
 
     fn find_banks(&self, job: &Job, is_selected: impl Fn(&BundleId) -> bool) -> BankSet {

@@ -7,6 +7,7 @@ use quorate_agreement::register::ProposeError;
 use quorate_api::job_id::JobId;
 use quorate_api::limits::{MAX_BUNDLE_PART_COUNT, MAX_SUBMISSION_COUNT};
 use quorate_api::plan::InputRecord;
+use quorate_api::plan::is_earlier_tag;
 use quorate_api::refusal::Refusal;
 use quorate_api::request::{InputProposal, ResponseBody};
 use quorate_api::statement::{InputSaved, SlotProposed, sign_statement};
@@ -231,6 +232,13 @@ fn check_proposal(
             ..
         }) if *missed >= job.instance.occurrence || !job.instance.can_carry_from(*missed) => {
             Err("the job cannot carry an input from the occurrence that the late input names")
+        }
+        // An input with such a tag is in no sum, and a coded one can be read only in a sum.
+        InputProposal::Input(record)
+            if job.instance.get_specification().has_coded_inputs
+                && is_earlier_tag(record.amounts_tag) =>
+        {
+            Err("the amounts tag has the format of an earlier release")
         }
         InputProposal::Input(record) if record.bundle.parts.len() > MAX_BUNDLE_PART_COUNT => {
             Err("the input has too many parts")

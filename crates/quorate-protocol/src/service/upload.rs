@@ -12,6 +12,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use quorate_api::bundle::BundleError;
+use quorate_api::coded_input::CodedInput;
 use quorate_api::content_id::ContentId;
 use quorate_api::input_upload::InputFormat;
 use quorate_api::job_id::JobId;
@@ -468,6 +469,9 @@ impl Uploads {
         }
         let member = (self.roster.get_bank_member(bank)).ok_or(Refusal::NotBank)?;
         let keys = resources.inputs.get_receiver_keys(context.party);
+        let coded_party = (job.instance.get_specification().has_coded_inputs)
+            .then(|| resources.reductions.party.clone());
+        let parameters = self.roster.get_parameters();
         let (roster, identity) = (self.roster.clone(), self.identity.clone());
         let (id, job_digest) = (id.clone(), job.input_digest);
         let pinned_until = job.instance.get_deadline().max(context.get_wall_time());
@@ -476,7 +480,7 @@ impl Uploads {
             Uploader::Transfer(transfer.clone()),
             cost,
             pinned_until,
-            move || unpack_blobs(&payload, party),
+            move || unpack_blobs(&payload, parameters, party),
             move |blobs, ids| {
                 if ids.first().ok_or_else(refuse_payload)?.digest != header {
                     let cause = "the header does not have the digest that names the upload";
@@ -489,7 +493,11 @@ impl Uploads {
                     layout: &layouts.banks[bank.to_index()],
                     ranges: &layouts.ranges[bank.to_index()],
                 };
-                let input = (format.verify_upload(&keys, blobs, ids)).map_err(|error| match error {
+                let input = match coded_party.filter(|_| CodedInput::is_coded(&blobs[0])) {
+                    Some(party) => format.verify_coded_upload(&party, blobs, ids),
+                    None => format.verify_upload(&keys, blobs, ids),
+                };
+                let input = input.map_err(|error| match error {
                     BundleError::UnprovenRange(cause) => {
                         let bank = get_member_name(&roster, member);
                         tracing::warn!(job = %id, %bank, %cause, "an input fails its range proof");
@@ -560,8 +568,9 @@ fn compute_write_priority(parameters: SharingParameters, own_party: PartyId, par
 }
 
 /// Returns the header and the parts of `party`, or nothing if `payload` is malformed.
-fn unpack_blobs(payload: &Bytes, party: PartyId) -> Vec<Bytes> {
+fn unpack_blobs(payload: &Bytes, parameters: SharingParameters, party: PartyId) -> Vec<Bytes> {
     BundleData::from_payload(payload).map_or_else(Vec::new, |bundle| {
+        let bundle = bundle.split_public_vector(parameters);
         let parts = bundle.get_parts(party).unwrap_or_default();
         [std::slice::from_ref(&bundle.header), parts].concat()
     })

@@ -6,6 +6,7 @@ mod change_seeds;
 mod checker;
 mod chunked_filter;
 mod clocks;
+mod coded_inputs;
 mod common;
 mod compiler_upgrade;
 mod corrections;

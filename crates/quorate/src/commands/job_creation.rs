@@ -89,6 +89,9 @@ struct ReportArguments {
     /// Release only counterparties to which at least M included banks have a nonzero net amount
     #[arg(long, value_name = "M")]
     min_holders: Option<usize>,
+    /// For `quorate-bench`; see `JobParameters::has_coded_inputs`
+    #[arg(long, hide = true)]
+    coded_inputs: bool,
 }
 
 /// Returns the text of the file that defines a report set. Errors name the file.
@@ -129,7 +132,8 @@ impl CreateCommand {
             column: join_columns(&self.report.columns),
         };
         let id = self.id.clone();
-        let parameters = read_within_timeout(&mut self.connection.timeout, move || {
+        let has_coded_inputs = self.report.coded_inputs;
+        let mut parameters = read_within_timeout(&mut self.connection.timeout, move || {
             options.reports = self
                 .report
                 .reports
@@ -149,6 +153,7 @@ impl CreateCommand {
                 }
             })
         })?;
+        parameters.has_coded_inputs = has_coded_inputs;
         self.connection.run_with_client(async |client, deadline| {
             let started_at = client.get_wall_time();
             let job = client.create_job(&parameters, deadline).await?;

@@ -157,6 +157,7 @@ impl AmendmentOptions {
             currency: old.currency.clone(),
             as_of: old.as_of,
             series: Some(series),
+            has_coded_inputs: old.has_coded_inputs,
             ..parameters
         })
     }

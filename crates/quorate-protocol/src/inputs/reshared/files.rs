@@ -7,26 +7,30 @@ use quorate_component::storage::{RecordKey, StoredState, WriteId};
 use quorate_transfer::content::{BlobKind, Content, Need};
 use quorate_types::ids::{Digest, encode_value};
 use quorate_types::time::Timestamp;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
 
 use super::replacement::Replacement;
 use crate::context::Context;
 use crate::inputs::PartId;
 
-/// The module and the format version. [`Replacement::id`] follows, and the value is `(part, replacement, blob)`.
-const RECORD_PREFIX: [u8; 2] = [b'i', 1];
+/// A record's key is this byte, its kind and [`Replacement::id`]. The value is `(part, replacement, blob, owner)`.
+const RECORD_MODULE: u8 = b'i';
+/// The kind of the records of inherited inputs, whose owner is empty.
+pub(super) const INPUT_RECORD_KIND: u8 = 1;
 
 /// A part, and a [`Replacement::id`].
 type FileId = (PartId, Digest);
 
-fn encode_key((_, id): FileId) -> RecordKey {
-    [&RECORD_PREFIX[..], &id.0].concat()
+fn encode_key(kind: u8, (_, id): FileId) -> RecordKey {
+    [&[RECORD_MODULE, kind][..], &id.0].concat()
 }
 
-fn decode_records(
+fn decode_records<Owner: DeserializeOwned>(
     records: &BTreeMap<RecordKey, Bytes>,
-) -> impl Iterator<Item = (PartId, Replacement, Digest)> {
-    (records.range(RECORD_PREFIX.to_vec()..))
-        .take_while(|(key, _)| key.starts_with(&RECORD_PREFIX))
+    kind: u8,
+) -> impl Iterator<Item = (PartId, Replacement, Digest, Owner)> {
+    (records.range(vec![RECORD_MODULE, kind]..vec![RECORD_MODULE, kind + 1]))
         .filter_map(|(_, value)| postcard::from_bytes(value).ok())
 }
 
@@ -37,20 +41,21 @@ pub fn has_reshared_input(
     header: Digest,
     is_stored: impl Fn(Digest) -> bool,
 ) -> bool {
-    let part_counts: BTreeMap<_, _> = decode_records(records)
-        .filter(|&(part, _, blob)| part.header == header && is_stored(blob))
-        .map(|(part, replacement, _)| (part.index, replacement.descriptor.part_count))
+    let part_counts: BTreeMap<_, _> = decode_records(records, INPUT_RECORD_KIND)
+        .filter(|&(part, _, blob, ())| part.header == header && is_stored(blob))
+        .map(|(part, replacement, ..)| (part.index, replacement.descriptor.part_count))
         .collect();
     part_counts.get(&0) == Some(&part_counts.len())
 }
 
-struct ShareFile {
+struct ShareFile<Owner> {
+    owner: Owner,
     replacement: Replacement,
     blob: Digest,
     is_retained: bool,
 }
 
-impl ShareFile {
+impl<Owner> ShareFile<Owner> {
     /// Keeps the blob, which no header names until its sharing is decided, or leaves it to the sweep.
     fn set_retained(&mut self, context: &mut Context, content: &mut Content, is_retained: bool) {
         let need = Need::from_digest(BlobKind::Optional, self.blob);
@@ -68,42 +73,50 @@ impl ShareFile {
     }
 }
 
-pub(super) struct ShareFiles {
-    files: BTreeMap<FileId, ShareFile>,
+/// Each file has an `Owner`, which tells how long it is needed.
+pub(crate) struct ShareFiles<Owner> {
+    record_kind: u8,
+    files: BTreeMap<FileId, ShareFile<Owner>>,
     /// The records that are not durable, each with its write unless that has failed.
     unwritten_records: BTreeMap<FileId, Option<WriteId>>,
 }
 
-impl ShareFiles {
-    pub(super) fn new(stored: &StoredState) -> Self {
-        let files = decode_records(&stored.records).map(|(part, replacement, blob)| {
-            let file = ShareFile {
-                replacement,
-                blob,
-                is_retained: false,
-            };
-            ((part, replacement.id), file)
-        });
+impl<Owner: Serialize + DeserializeOwned> ShareFiles<Owner> {
+    /// Restores the files whose records have `record_kind`, which is part of the stored format.
+    pub(crate) fn new(stored: &StoredState, record_kind: u8) -> Self {
+        let files =
+            decode_records(&stored.records, record_kind).map(|(part, replacement, blob, owner)| {
+                let file = ShareFile {
+                    owner,
+                    replacement,
+                    blob,
+                    is_retained: false,
+                };
+                ((part, replacement.id), file)
+            });
         Self {
+            record_kind,
             files: files.collect(),
             unwritten_records: BTreeMap::new(),
         }
     }
 
-    pub(super) fn get_blob(&self, id: FileId) -> Option<Digest> {
+    pub(crate) fn get_blob(&self, id: FileId) -> Option<Digest> {
         Some(self.files.get(&id)?.blob)
     }
 
-    pub(super) fn count_unwritten_records(&self) -> usize {
+    pub(crate) fn count_unwritten_records(&self) -> usize {
         self.unwritten_records.len()
     }
 
-    pub(super) fn iter_parts(&self) -> impl Iterator<Item = PartId> {
-        self.files.keys().map(|&(part, _)| part)
+    pub(crate) fn iter_owners(&self) -> impl Iterator<Item = (PartId, &Owner)> {
+        self.files
+            .iter()
+            .map(|(&(part, _), file)| (part, &file.owner))
     }
 
     /// Yields the sharings of `part` whose blob and record are durable.
-    pub(super) fn iter_held_replacements(
+    pub(crate) fn iter_held_replacements(
         &self,
         content: &Content,
         part: PartId,
@@ -116,15 +129,16 @@ impl ShareFiles {
     }
 
     /// Stores this party's encrypted share `data` of `part`, whose digest is `blob`.
-    pub(super) fn store_share(
+    pub(crate) fn store_share(
         &mut self,
         context: &mut Context,
         content: &mut Content,
-        (part, replacement): (PartId, Replacement),
+        (part, replacement, owner): (PartId, Replacement, Owner),
         (blob, data): (Digest, Bytes),
     ) {
         let (id, now) = ((part, replacement.id), context.get_wall_time());
         let mut file = ShareFile {
+            owner,
             replacement,
             blob,
             is_retained: false,
@@ -134,28 +148,28 @@ impl ShareFiles {
             previous.set_retained(context, content, false);
         }
         content.store_blob_with_priority(context, blob, data, now, u8::MAX);
-        let write = write_record(context, id, &self.files[&id]);
+        let write = write_record(context, (self.record_kind, id), &self.files[&id]);
         self.unwritten_records.insert(id, Some(write));
     }
 
-    pub(super) fn handle_written(&mut self, write: WriteId, is_durable: bool) {
+    pub(crate) fn handle_written(&mut self, write: WriteId, is_durable: bool) {
         (self.unwritten_records)
             .retain(|_, pending| pending.take_if(|id| *id == write).is_none() || !is_durable);
     }
 
     /// Leaves the blobs that `is_kept` rejects to the sweep, deletes the records of those that it has deleted,
     /// and repeats the failed writes of records.
-    pub(super) fn update_retention(
+    pub(crate) fn update_retention(
         &mut self,
         context: &mut Context,
         content: &mut Content,
-        is_kept: impl Fn(&Content, FileId) -> bool,
+        is_kept: impl Fn(&Content, FileId, &Owner) -> bool,
     ) {
         let mut deletions = Vec::new();
         self.files.retain(|&id, file| {
-            file.set_retained(context, content, is_kept(content, id));
+            file.set_retained(context, content, is_kept(content, id, &file.owner));
             if !file.is_retained && content.is_absent(file.blob) {
-                deletions.push((encode_key(id), None));
+                deletions.push((encode_key(self.record_kind, id), None));
                 self.unwritten_records.remove(&id);
                 return false;
             }
@@ -165,12 +179,18 @@ impl ShareFiles {
             context.outbox.write_records(deletions);
         }
         for (&id, write) in &mut self.unwritten_records {
-            write.get_or_insert_with(|| write_record(context, id, &self.files[&id]));
+            write.get_or_insert_with(|| {
+                write_record(context, (self.record_kind, id), &self.files[&id])
+            });
         }
     }
 }
 
-fn write_record(context: &mut Context, id: FileId, file: &ShareFile) -> WriteId {
-    let value = encode_value(&(id.0, file.replacement, file.blob));
-    (context.outbox).write_records(vec![(encode_key(id), Some(value.into()))])
+fn write_record(
+    context: &mut Context,
+    (kind, id): (u8, FileId),
+    file: &ShareFile<impl Serialize>,
+) -> WriteId {
+    let value = encode_value(&(id.0, file.replacement, file.blob, &file.owner));
+    (context.outbox).write_records(vec![(encode_key(kind, id), Some(value.into()))])
 }

@@ -15,6 +15,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use itertools::Itertools;
 use quorate_agreement::register::{RegisterIndex, Registers};
+use quorate_api::coded_input::CodedParty;
 use quorate_api::pairwise_keys::PairwiseKeys;
 use quorate_api::roster_change::RosterApproval;
 use quorate_circuit::stage::InputId;
@@ -27,7 +28,8 @@ use quorate_types::roster::Roster;
 use quorate_types::signed::Signed;
 use quorate_types::time::Timestamp;
 
-use self::files::ShareFiles;
+use self::files::INPUT_RECORD_KIND;
+pub(super) use self::files::ShareFiles;
 pub use self::files::has_reshared_input;
 use self::queue::MoveQueue;
 pub(crate) use self::replacement::PartDescriptor;
@@ -36,7 +38,7 @@ use self::replacement::{encode_decision, iter_replacements, read_replacement};
 use super::{Consumer, DealtInputs, InputOutput, InputRequest, InputStore, PartId, SavedInput};
 use crate::context::Context;
 use crate::directory::{Directory, build_drop_key, build_input_key};
-use crate::resharing::{ResharedVector, compute_twice};
+use crate::resharing::ResharedVector;
 
 type Loads = BTreeMap<(Consumer, InputId), (SavedInput, InputRequest)>;
 
@@ -46,7 +48,7 @@ pub(crate) struct ResharedInputs {
     /// The shares of the inputs in `replacements`.
     shares: DealtInputs,
     keys: Arc<PairwiseKeys>,
-    files: ShareFiles,
+    files: ShareFiles<()>,
     queue: MoveQueue,
     /// The blobs of inputs that jobs reference.
     retained_blobs: BTreeSet<Digest>,
@@ -71,14 +73,14 @@ pub(crate) struct ResharedInputs {
 impl ResharedInputs {
     pub(crate) fn new(
         own_inputs: Box<dyn InputStore>,
-        (roster, keys): (LiveRoster, Arc<PairwiseKeys>),
+        (roster, party): (LiveRoster, Arc<CodedParty>),
         stored: &StoredState,
     ) -> Self {
         Self {
             own_inputs,
-            shares: DealtInputs::new(roster, keys.clone()),
-            keys,
-            files: ShareFiles::new(stored),
+            keys: party.keys.clone(),
+            shares: DealtInputs::new(roster, party),
+            files: ShareFiles::new(stored, INPUT_RECORD_KIND),
             queue: MoveQueue::default(),
             retained_blobs: BTreeSet::new(),
             unscanned_blobs: BTreeSet::new(),
@@ -199,7 +201,7 @@ impl ResharedInputs {
             self.apply_decisions(context, content, registers, header);
         }
         self.files
-            .update_retention(context, content, |content, (part, id)| {
+            .update_retention(context, content, |content, (part, id), ()| {
                 match self.replacements.get(&part.header) {
                     Some(replacements) => {
                         replacements.iter().any(|replacement| replacement.id == id)
@@ -235,7 +237,7 @@ impl ResharedInputs {
 
     /// Ends the registers with receipts for inputs that no job needs any longer.
     fn end_unused_registers(&self, registers: &mut Registers) {
-        for part in self.files.iter_parts() {
+        for (part, ()) in self.files.iter_owners() {
             if !self.replacements.contains_key(&part.header)
                 && self.queue.get_state(part.header).is_none()
                 && let Err(key) = read_replacement(registers, part)
@@ -351,19 +353,10 @@ impl ResharedInputs {
         part: PartId,
         vector: ResharedVector,
     ) -> Option<()> {
-        let descriptor = postcard::from_bytes(&vector.descriptor).ok()?;
-        let replacement = Replacement {
-            id: vector.id,
-            descriptor,
-        };
+        let replacement = Replacement::from_vector(&vector)?;
         let (keys, urgency) = (self.keys.clone(), self.moving_parts.get(&part)?);
         context.outbox.spawn_task(urgency.to_priority(), move || {
-            let encrypt_share = || {
-                replacement
-                    .to_part(None)
-                    .encrypt_reshared(&keys, &vector.assemble_share()?)
-            };
-            InputOutput::Reshared(part, replacement, compute_twice(encrypt_share))
+            InputOutput::Reshared(part, replacement, replacement.encrypt_share(&keys, &vector))
         });
         Some(())
     }
@@ -381,7 +374,7 @@ impl ResharedInputs {
                 .then_some((part, blob.0)),
         );
         self.files
-            .store_share(context, content, (part, replacement), blob);
+            .store_share(context, content, (part, replacement, ()), blob);
         self.update_parts(context, content, part.header);
     }
 

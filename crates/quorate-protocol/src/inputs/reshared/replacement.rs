@@ -6,12 +6,14 @@
 use bytes::Bytes;
 use quorate_agreement::register::{RegisterIndex, RegisterKey, Registers};
 use quorate_api::dealt_bundle::DealtPart;
+use quorate_api::pairwise_keys::PairwiseKeys;
 use quorate_math::Field;
 use quorate_types::ids::{Digest, encode_value};
 use serde::{Deserialize, Serialize};
 
 use crate::directory::build_input_key;
 use crate::inputs::PartId;
+use crate::resharing::{ResharedVector, compute_twice};
 
 /// The stored value of [`RegisterIndex::kind`].
 const REPLACEMENT: u8 = 1;
@@ -30,13 +32,33 @@ pub(crate) struct PartDescriptor {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Replacement {
     /// Covers the part, the dealers and their dealings.
-    pub(super) id: Digest,
+    pub(crate) id: Digest,
     pub(super) descriptor: PartDescriptor,
 }
 
 impl Replacement {
+    pub(crate) fn from_vector(vector: &ResharedVector) -> Option<Self> {
+        let descriptor = postcard::from_bytes(&vector.descriptor).ok()?;
+        Some(Self {
+            id: vector.id,
+            descriptor,
+        })
+    }
+
+    /// Returns the digest and the content of the blob with the share in `vector`, unless that is corrupted.
+    pub(crate) fn encrypt_share(
+        self,
+        keys: &PairwiseKeys,
+        vector: &ResharedVector,
+    ) -> Option<(Digest, Bytes)> {
+        compute_twice(|| {
+            self.to_part(None)
+                .encrypt_reshared(keys, &vector.assemble_share()?)
+        })
+    }
+
     /// Returns the part whose encrypted share is `blob`. Without one, it names a blob that no party has.
-    pub(super) fn to_part(self, blob: Option<Digest>) -> DealtPart {
+    pub(crate) fn to_part(self, blob: Option<Digest>) -> DealtPart {
         let PartDescriptor { field, length, .. } = self.descriptor;
         DealtPart::from_resharing(self.id, (field, length), blob.unwrap_or(self.id))
     }

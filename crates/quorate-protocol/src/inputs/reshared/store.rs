@@ -13,7 +13,8 @@ use crate::context::Context;
 use crate::directory::Directory;
 use crate::inputs::share_repair::RepairOutput;
 use crate::inputs::{
-    BlobRanks, Consumer, InputOutput, InputRequest, InputStore, RepairMessage, SavedInput,
+    BlobRanks, Consumer, DealtInputs, InputOutput, InputRequest, InputStore, RepairMessage,
+    SavedInput,
 };
 
 impl ResharedInputs {
@@ -43,6 +44,10 @@ impl InputStore for ResharedInputs {
 
     fn get_reshared_mut(&mut self) -> Option<&mut ResharedInputs> {
         Some(self)
+    }
+
+    fn get_own_shares(&mut self) -> Option<&mut DealtInputs> {
+        self.own_inputs.get_own_shares()
     }
 
     fn get_receiver_keys(&self, party: PartyId) -> ReceiverKeys {
@@ -75,7 +80,7 @@ impl InputStore for ResharedInputs {
     }
 
     fn is_stored(&self, content: &Content, bundle: &BundleId) -> bool {
-        match self.shares.list_share_blobs(bundle.header.digest) {
+        match self.shares.list_share_blobs(bundle) {
             Some(blobs) => blobs.into_iter().all(|digest| content.is_stored(digest)),
             None => self.own_inputs.is_stored(content, bundle),
         }
@@ -208,12 +213,13 @@ impl InputStore for ResharedInputs {
     }
 
     /// An input that does not move by itself lacks its header, so that its bank's client submits it again.
-    fn list_share_blobs(&self, header: Digest) -> Option<Vec<Digest>> {
+    fn list_share_blobs(&self, bundle: &BundleId) -> Option<Vec<Digest>> {
+        let header = bundle.header.digest;
         match self.queue.get_state(header) {
             Some(MoveState::Pending) => None,
             Some(MoveState::Unapproved { .. } | MoveState::Lost) => Some(vec![header]),
             None if self.unmoved_headers.contains(&header) => Some(Vec::new()),
-            None => self.select_store(header).list_share_blobs(header),
+            None => self.select_store(header).list_share_blobs(bundle),
         }
     }
 
@@ -224,7 +230,7 @@ impl InputStore for ResharedInputs {
         }
         let is_scanned =
             self.retained_blobs.contains(&header) && !self.unscanned_blobs.contains(&header);
-        let blobs = self.list_share_blobs(header).filter(|_| is_scanned);
+        let blobs = self.list_share_blobs(bundle).filter(|_| is_scanned);
         blobs.map_or((Vec::new(), false), |blobs| (blobs, true))
     }
 

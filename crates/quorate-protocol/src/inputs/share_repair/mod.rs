@@ -13,7 +13,7 @@ use quorate_api::pairwise_keys::PairwiseKeys;
 use quorate_component::peers::timeouts::{BACKGROUND_REPAIR_DELAY, URGENT_REPAIR_DELAY};
 use quorate_component::retry::RequestTable;
 use quorate_evaluation::dealing::ShareRecovery;
-use quorate_math::Field;
+use quorate_math::{CodedScheme, SharingParameters};
 use quorate_transfer::content::{PartialData, Urgency, get_byte_range};
 use quorate_types::delivery::Delivery;
 use quorate_types::ids::{Digest, PartyId, PartySet};
@@ -112,6 +112,8 @@ struct MissingPart {
 
 pub(super) struct ShareRepair {
     keys: Arc<PairwiseKeys>,
+    /// That of the polynomials through all parties' shares.
+    degree: usize,
     missing_parts: BTreeMap<PartId, MissingPart>,
     /// The overdue parts that may have unrequested chunks, the most urgent first.
     queue: Vec<PartId>,
@@ -122,12 +124,21 @@ pub(super) struct ShareRepair {
 
 impl ShareRepair {
     pub(super) fn new(keys: Arc<PairwiseKeys>) -> Self {
-        let (party_count, threshold) = (keys.parameters.party_count, keys.parameters.threshold);
+        Self::with_degree(keys.parameters.threshold, keys)
+    }
+
+    /// Returns the repair of a store that has only the pieces of coded inputs.
+    pub(super) fn with_pieces(keys: Arc<PairwiseKeys>) -> Self {
+        Self::with_degree(select_piece_degree(keys.parameters), keys)
+    }
+
+    fn with_degree(degree: usize, keys: Arc<PairwiseKeys>) -> Self {
+        let party_count = keys.parameters.party_count;
         Self {
+            degree,
             missing_parts: BTreeMap::new(),
             queue: Vec::new(),
-            requests: WINDOW_BYTES
-                .map(|sizes| RequestTable::new(party_count, threshold + 1, sizes)),
+            requests: WINDOW_BYTES.map(|sizes| RequestTable::new(party_count, degree + 1, sizes)),
             paused_urgency: None,
             keys,
         }
@@ -260,8 +271,7 @@ impl ShareRepair {
         if let Some(missing) = self.missing_parts.get(&id.part)
             && let requests = &mut self.requests[missing.urgency.get_lane_index()]
             && let Some(pieces) = requests.add_piece(context.now, &key, origin, piece)
-            && let Some(recovery) =
-                id.to_recovery(&self.keys, missing.part.get_field(), context.party)
+            && let Some(recovery) = id.to_recovery(&self.keys, missing.part, context.party)
         {
             let keys = self.keys.clone();
             context
@@ -376,9 +386,7 @@ impl ShareRepair {
         for id in &self.queue {
             if let Some(missing) = self.missing_parts.get_mut(id)
                 && queried_parts.len() < MAX_QUERIED_PART_COUNTS[missing.urgency.get_lane_index()]
-                && missing
-                    .holders
-                    .poll_query(context, self.keys.parameters.threshold)
+                && missing.holders.poll_query(context, self.degree)
                 && !(context.responsive_peers - missing.holders.get_holders()).is_empty()
             {
                 queried_parts.push((*id, missing.holders.get_holders()));
@@ -415,13 +423,12 @@ impl ShareRepair {
             };
             let holders = holders.get_holders() & context.responsive_peers;
             if urgency.get_lane_index() == 0 {
-                is_link_needed |=
-                    holders.len() > self.keys.parameters.threshold && !*has_mismatched;
+                is_link_needed |= holders.len() > self.degree && !*has_mismatched;
             } else if is_link_needed {
                 return;
             }
             while share.has_unrequested_chunk()
-                && holders.len() > self.keys.parameters.threshold
+                && holders.len() > self.degree
                 && self.paused_urgency.is_none_or(|paused| *urgency < paused)
             {
                 let chunks = share.request_chunks(1);
@@ -469,7 +476,7 @@ impl ChunkId {
             part.get_size_bytes() as u64,
         );
         let share = part.decrypt_range(keys, correction, range);
-        let recovery = self.to_recovery(keys, part.get_field(), receiver);
+        let recovery = self.to_recovery(keys, part, receiver);
         recovery
             .map(|recovery| recovery.compute_checked_piece(keys, &share))
             .unwrap_or_default()
@@ -479,11 +486,24 @@ impl ChunkId {
     fn to_recovery(
         self,
         keys: &PairwiseKeys,
-        field: Field,
+        part: DealtPart,
         receiver: PartyId,
     ) -> Option<ShareRecovery> {
         let item = ("input chunk", self.part, self.index);
-        ShareRecovery::new(keys.parameters, &item, field, receiver, self.helpers)
+        let mut parameters = keys.parameters;
+        if part.coded_piece.is_some() {
+            parameters.threshold = select_piece_degree(parameters);
+        }
+        ShareRecovery::new(parameters, &item, part.get_field(), receiver, self.helpers)
+    }
+}
+
+/// Returns the degree with which the pieces of coded inputs are repaired. With dealt randomness they are in one store
+/// with the shares of degree t, which every quorum has enough helpers for.
+fn select_piece_degree(parameters: SharingParameters) -> usize {
+    match parameters.is_dealt {
+        true => parameters.threshold,
+        false => CodedScheme::compute_dimension(parameters) - 1,
     }
 }
 

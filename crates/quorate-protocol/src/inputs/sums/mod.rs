@@ -10,7 +10,9 @@ mod tests;
 
 use std::collections::BTreeMap;
 use std::ops::Range;
+use std::sync::Arc;
 
+use quorate_api::coded_input::{CodedSum, CodedTerm};
 use quorate_api::input_shares::InputShares;
 use quorate_api::job_id::JobId;
 use quorate_api::plan::Plan;
@@ -20,7 +22,7 @@ use quorate_engine::decided_plan::Certainty;
 use quorate_transfer::content::Content;
 use quorate_types::ids::PlanDigest;
 
-use self::sum::{Load, Sum, SumKey};
+use self::sum::{Accumulator, Load, Sum, SumKey};
 use super::groups::{InputGroups, find_rows_key};
 use super::{Consumer, InputOutput, InputRequest, InputStore, SavedInput};
 use crate::context::Context;
@@ -39,6 +41,14 @@ const LOOKUP_COUNT_PER_TICK: usize = 32;
 pub(crate) struct Sources<'a> {
     pub store: &'a mut dyn InputStore,
     pub content: &'a mut Content,
+}
+
+/// The complete sum of a group that has coded inputs.
+pub struct SummedGroup {
+    pub(crate) requests: Vec<InputRequest>,
+    pub(crate) coded_sums: Vec<Arc<CodedSum>>,
+    /// The sum of the inputs in the other forms, if there are any.
+    pub(crate) other_shares: Option<InputShares>,
 }
 
 /// The running sums of all jobs.
@@ -102,14 +112,14 @@ impl InputSums {
         Some(())
     }
 
-    /// Starts to answer the `request` of the `plan` with this `digest`. Returns `None` if it names a single
+    /// Starts to answer the `request` of `plan`. Returns `None` if it names a single
     /// input of `job`, and no sum.
     pub(crate) fn request_sum(
         &mut self,
         context: &mut Context,
         sources: &mut Sources,
         job: &Job,
-        (digest, plan): (PlanDigest, &Plan),
+        plan: &Plan,
         request: InputRequest,
     ) -> Option<()> {
         let size_bytes = job.input_layouts.as_ref()?.summand_bytes?;
@@ -123,13 +133,7 @@ impl InputSums {
         };
         let inputs = banks.iter().filter_map(get_input).collect();
         let key = (plan.job.get_id(), rows_key);
-        self.add_request(
-            context,
-            sources,
-            (key, size_bytes),
-            inputs,
-            (digest, request),
-        );
+        self.add_request(context, sources, (key, size_bytes), inputs, request);
         Some(())
     }
 
@@ -139,11 +143,13 @@ impl InputSums {
         sources: &mut Sources,
         (key, size_bytes): (SumKey, usize),
         inputs: BTreeMap<usize, SavedInput>,
-        (plan, request): (PlanDigest, InputRequest),
+        request: InputRequest,
     ) {
         // A plan that reads again is being retried, perhaps because the sum is corrupted, so it gets a new one.
         let is_usable = |sum: &Sum| {
-            sum.key == key && !sum.served_plans.contains(&plan) && sum.can_extend_to(&inputs)
+            sum.key == key
+                && !sum.served_consumers.contains(&request.consumer)
+                && sum.can_extend_to(&inputs)
         };
         let index = self.sums.iter().position(is_usable).unwrap_or_else(|| {
             self.remove_idle_sums(sources, |sum| sum.key == key);
@@ -155,7 +161,7 @@ impl InputSums {
             .into_iter()
             .for_each(|(bank, input)| sum.set_input(bank, input));
         let previous_priority = sum.get_priority();
-        sum.requests.insert(plan, request);
+        sum.requests.insert(request.consumer, request);
         sum.is_planned = true;
         if sum.get_priority() < previous_priority {
             sum.queued_terms.append(&mut sum.missing_terms);
@@ -180,7 +186,8 @@ impl InputSums {
     /// Drops the requests of a `plan` that the engine no longer has.
     pub(crate) fn cancel_requests(&mut self, plan: PlanDigest) {
         for sum in &mut self.sums {
-            sum.requests.remove(&plan);
+            sum.requests.remove(&Consumer::Engine(plan));
+            sum.requests.remove(&Consumer::Peers(plan));
         }
     }
 
@@ -199,12 +206,29 @@ impl InputSums {
 
     /// Starts the task that applies the `shares` of `load`.
     pub(crate) fn handle_shares(&mut self, context: &mut Context, load: u64, shares: InputShares) {
+        self.spawn_term(context, load, move |sum, is_negative| {
+            sum.apply_term(load, &shares, is_negative)
+        });
+    }
+
+    /// Like [`Self::handle_shares`], for a coded input.
+    pub(crate) fn handle_coded_term(&mut self, context: &mut Context, load: u64, term: CodedTerm) {
+        self.spawn_term(context, load, move |sum, is_negative| {
+            sum.apply_coded_term(load, &term, is_negative)
+        });
+    }
+
+    fn spawn_term(
+        &mut self,
+        context: &mut Context,
+        load: u64,
+        apply_term: impl FnOnce(&Accumulator, bool) -> bool + Send + 'static,
+    ) {
         if let Some(sum) = self.find_sum(load) {
             let (accumulator, is_negative) =
                 (sum.accumulator.clone(), sum.loads[&load].term.is_negative);
             context.outbox.spawn_task(sum.get_priority(), move || {
-                let is_applied = accumulator.apply_term(load, &shares, is_negative);
-                InputOutput::AppliedTerm(is_applied.then_some(load))
+                InputOutput::AppliedTerm(apply_term(&accumulator, is_negative).then_some(load))
             });
         }
     }
@@ -224,6 +248,9 @@ impl InputSums {
         sources: &mut Sources,
         is_running: impl Fn(&JobId) -> bool,
     ) {
+        for sum in self.sums.iter_mut().filter(|sum| !is_running(&sum.key.0)) {
+            (sum.requests).retain(|consumer, _| !matches!(consumer, Consumer::Peers(_)));
+        }
         self.remove_idle_sums(sources, |sum| !is_running(&sum.key.0));
         for sum in &mut self.sums {
             let count = sum.missing_terms.len().min(LOOKUP_COUNT_PER_TICK);
@@ -303,10 +330,39 @@ fn start_load(
 }
 
 fn answer_requests(context: &mut Context, sum: &mut Sum) {
-    let shares = sum.accumulator.share_result();
-    for (plan, request) in std::mem::take(&mut sum.requests) {
-        sum.served_plans.insert(plan);
+    let (shares, coded_sums) = (
+        sum.accumulator.share_result(),
+        sum.accumulator.share_coded_sums(),
+    );
+    let priority = sum.get_priority();
+    let requests = Vec::from_iter(std::mem::take(&mut sum.requests).into_values());
+    (sum.served_consumers).extend(requests.iter().map(|request| request.consumer));
+    if !coded_sums.is_empty() {
+        return context.outbox.spawn_task(priority, move || {
+            InputOutput::SummedGroup(SummedGroup {
+                requests,
+                coded_sums: coded_sums
+                    .iter()
+                    .filter_map(|sum| sum.copy_sum().map(Arc::new))
+                    .collect(),
+                other_shares: Some(shares).filter(|shares| shares.get_masked().length > 0),
+            })
+        });
+    }
+    for request in requests {
         let output = InputOutput::Shares(request.consumer, request.input, shares.clone());
         context.outbox.spawn_task(request.priority, move || output);
     }
+}
+
+/// Returns the sum of `terms`.
+pub(super) fn add_shares(mut terms: Vec<InputShares>) -> InputShares {
+    if terms.len() == 1 {
+        return terms.swap_remove(0);
+    }
+    let sum = Accumulator::default();
+    (0..)
+        .zip(&terms)
+        .for_each(|(index, term)| _ = sum.apply_term(index, term, false));
+    sum.share_result()
 }

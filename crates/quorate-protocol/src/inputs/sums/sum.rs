@@ -5,14 +5,15 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
+use quorate_api::coded_input::{CodedAccumulator, CodedTerm};
 use quorate_api::input_shares::InputShares;
 use quorate_api::job_id::JobId;
 use quorate_circuit::InputKind;
 use quorate_circuit::machine::{Buffer, WireVector};
 use quorate_math::Field;
-use quorate_types::ids::{Digest, PlanDigest};
+use quorate_types::ids::Digest;
 
-use crate::inputs::{EARLY_PRIORITY, InputRequest, SavedInput};
+use crate::inputs::{Consumer, EARLY_PRIORITY, InputRequest, SavedInput};
 
 /// An input that has yet to be added, or to be subtracted because its bank has replaced it.
 pub(super) struct Term {
@@ -26,6 +27,8 @@ pub(super) struct Term {
 pub(super) struct Accumulator {
     /// Copied on write, if the engine has it.
     shares: Mutex<Arc<Buffer>>,
+    /// By row count, the sums of the coded inputs. They are copied on write too.
+    coded_sums: Mutex<BTreeMap<usize, Arc<CodedAccumulator>>>,
     /// The loads that a task has taken. A load is repeated when its priority rises, and counts once.
     claimed_loads: Mutex<BTreeSet<u64>>,
 }
@@ -50,6 +53,22 @@ impl Accumulator {
             false => Field::Prime.add_vector(&mut shares[..term.len()], &term),
         }
         true
+    }
+
+    /// Like [`Self::apply_term`], for a coded input.
+    pub(super) fn apply_coded_term(&self, load: u64, term: &CodedTerm, is_negative: bool) -> bool {
+        let is_claimed = self.claimed_loads.lock().insert(load);
+        if is_claimed {
+            let mut sums = self.coded_sums.lock();
+            Arc::make_mut(sums.entry(term.layout.row_count).or_default())
+                .apply_term(term, is_negative);
+        }
+        is_claimed
+    }
+
+    /// Returns the current sums of the coded inputs, which later terms do not change.
+    pub(super) fn share_coded_sums(&self) -> Vec<Arc<CodedAccumulator>> {
+        self.coded_sums.lock().values().cloned().collect()
     }
 
     /// Returns the current shares, which later terms do not change.
@@ -88,9 +107,9 @@ pub(super) struct Sum {
     pub missing_terms: VecDeque<Term>,
     pub loads: BTreeMap<u64, Load>,
     pub accumulator: Arc<Accumulator>,
-    pub requests: BTreeMap<PlanDigest, InputRequest>,
-    /// The plans that have got the sum.
-    pub served_plans: BTreeSet<PlanDigest>,
+    pub requests: BTreeMap<Consumer, InputRequest>,
+    /// The consumers that have got the sum.
+    pub served_consumers: BTreeSet<Consumer>,
     /// Whether a plan has selected the inputs, so that the slots no longer do.
     pub is_planned: bool,
 }
@@ -106,7 +125,7 @@ impl Sum {
             loads: BTreeMap::new(),
             accumulator: Arc::default(),
             requests: BTreeMap::new(),
-            served_plans: BTreeSet::new(),
+            served_consumers: BTreeSet::new(),
             is_planned: false,
         }
     }

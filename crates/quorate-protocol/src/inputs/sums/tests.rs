@@ -115,13 +115,7 @@ impl Fixture {
         };
         let inputs = amounts.into_iter().map(build_input).enumerate().collect();
         self.update_sums(|sums, context, sources| {
-            sums.add_request(
-                context,
-                sources,
-                (build_key(job), 8),
-                inputs,
-                (plan, request),
-            )
+            sums.add_request(context, sources, (build_key(job), 8), inputs, request)
         });
     }
 

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use quorate_api::coded_input::CodedParty;
 use quorate_api::dealt_bundle::{DealtBundle, DealtHeader};
 use quorate_api::pairwise_keys::PairwiseKeys;
 use quorate_circuit::stage::InputId;
@@ -68,7 +69,10 @@ fn load_input(
         |(party, identity)| {
             DealtInputs::new(
                 roster.clone().into(),
-                Arc::new(PairwiseKeys::new(&roster, identity, party)),
+                Arc::new(CodedParty::new(
+                    PairwiseKeys::new(&roster, identity, party).into(),
+                    &mut quorate_types::entropy::Entropy::System,
+                )),
             )
         },
     ));
