@@ -114,10 +114,12 @@ impl FlagKeys {
         }
     }
 
-    /// Returns the key for new inputs, once it is decided.
+    /// Returns the key for new inputs, once its register is decided. After an invalid decision nobody can decrypt
+    /// their flags, which blocks no submission.
     pub(crate) fn get_current_key(&self) -> Option<FlagKey> {
         let epoch_version = self.roster.get_epoch_version();
-        let &(key, _) = self.keys.get(&epoch_version)?.as_ref()?;
+        let key = (self.keys.get(&epoch_version)?.as_ref())
+            .map_or(EncryptionKey::UNUSABLE, |&(key, _)| key);
         Some(FlagKey { epoch_version, key })
     }
 
@@ -206,6 +208,7 @@ impl FlagKeys {
                 Some(())
             }
             FlagKeyMessage::Dealing(dealing) => {
+                dealing.has_valid_commitment().then_some(())?;
                 let register = (registers, roster.get_epoch_version());
                 self.collect_dealing(register, (&roster, peer), Some((None, *dealing)))
             }
@@ -249,6 +252,9 @@ impl FlagKeys {
     }
 
     /// Proposes a value once t+1 parties of `dealers` have dealt the same key, or have denied it.
+    ///
+    /// An inherited key may contradict its shares, and must not block the retirement. So if no t+1 consecutive dealings
+    /// give it after 2t+1 answers, the first ones are proposed, and its flags stay unknown.
     fn collect_dealing(
         &mut self,
         (registers, version): (&mut Registers, u32),
@@ -259,17 +265,25 @@ impl FlagKeys {
         let dealings = &mut self.collections.get_mut(&version)?.dealings;
         let claim = dealing.as_ref().map(|(key, _)| *key);
         dealings.insert(dealer, dealing);
-        let has_claim =
-            |dealing: &Option<(_, Dealing)>| dealing.as_ref().map(|(key, _)| *key) == claim;
-        let matching = dealings.iter().filter(|(_, dealing)| has_claim(dealing));
-        (matching.count() > dealers.get_parameters().threshold).then_some(())?;
-        let value = Vec::from_iter(
-            (dealings.extract_if(.., |_, dealing| has_claim(dealing)))
-                .filter_map(|(dealer, dealing)| Some((dealer, dealing?.1))),
+        let matching = Vec::from_iter(
+            (dealings.iter()).filter(|(_, dealing)| dealing.as_ref().map(|(key, _)| *key) == claim),
         );
-        // After a wrong share, the next dealings form another selection.
-        (claim.flatten())
-            .is_none_or(|key| EncryptionKey::from_dealings(&value) == Some(key))
-            .then(|| propose_dealings(registers, version, value))
+        let parameters = dealers.get_parameters();
+        (matching.len() > parameters.threshold).then_some(())?;
+        let select_window = |start| {
+            let window = matching.iter().cycle().skip(start);
+            Vec::from_iter(
+                (window.take(parameters.threshold + 1))
+                    .filter_map(|&(&dealer, dealing)| Some((dealer, dealing.as_ref()?.1.clone()))),
+            )
+        };
+        let has_claimed_key = |value: &Vec<_>| {
+            (claim.flatten()).is_none_or(|key| EncryptionKey::from_dealings(value) == Some(key))
+        };
+        let has_quorum = dealings.len() >= parameters.get_quorum_size();
+        let value = ((0..matching.len()).map(select_window).find(has_claimed_key))
+            .or_else(|| has_quorum.then(|| select_window(0)))?;
+        propose_dealings(registers, version, value);
+        Some(())
     }
 }

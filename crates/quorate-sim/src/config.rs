@@ -39,6 +39,8 @@ pub struct ClusterConfig {
     pub slow_read_delay: Duration,
     /// Whether the end of a process deletes its spool, so that a restart loses all prepared randomness.
     pub is_spool_volatile: bool,
+    /// Whether a test corrupts the key of the skip flags, so that a recipient may get no flag.
+    pub has_wrong_flag_key: bool,
     /// Whether every frame and disk write is searched for [`crate::planted`] amounts.
     pub has_cleartext_search: bool,
     /// Receives every action of every party.
@@ -69,6 +71,7 @@ impl ClusterConfig {
             max_evaluation_time: Duration::from_millis(4),
             slow_read_delay: Duration::ZERO,
             is_spool_volatile: false,
+            has_wrong_flag_key: false,
             has_cleartext_search: false,
             action_digest: None,
             planted_bug: None,

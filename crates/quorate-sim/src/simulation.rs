@@ -395,7 +395,7 @@ impl Simulation {
             policy: Policy::new_for_local_cluster(),
             forgeries: Arc::clone(&self.forgeries),
             specifications: Arc::clone(&self.observer.needed_data.specifications),
-            has_lost_decisions: self.observer.has_lost_decisions,
+            may_lack_flag_key: self.observer.has_lost_decisions || self.config.has_wrong_flag_key,
         }
     }
 

@@ -48,8 +48,8 @@ pub(crate) struct Workload {
     pub policy: Policy,
     pub forgeries: Arc<Mutex<Forgeries>>,
     pub specifications: Specifications,
-    /// Whether a rollback beyond the assumptions may have let the parties decide two flag keys.
-    pub has_lost_decisions: bool,
+    /// Whether a rollback beyond the assumptions may have let the parties decide two flag keys, or the key is corrupted.
+    pub may_lack_flag_key: bool,
 }
 
 impl Workload {
@@ -255,7 +255,7 @@ impl Workload {
         let event = match outcome {
             Ok((result, output)) => {
                 self.record_list(&result.job);
-                assert_skipping_banks(&result, self.has_lost_decisions);
+                assert_skipping_banks(&result, self.may_lack_flag_key);
                 // No other client may have read the list that a late input was made for.
                 let records = result.certificate.plan.inputs.iter().flatten();
                 for record in records.filter(|record| record.missed_occurrence.is_some()) {

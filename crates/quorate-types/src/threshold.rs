@@ -100,6 +100,9 @@ impl Weights {
 }
 
 impl EncryptionKey {
+    /// A point of small order, for which [`Self::encrypt_byte`] gives a ciphertext that nobody can decrypt.
+    pub const UNUSABLE: Self = Self([0; 32]);
+
     /// Returns the key of `dealings`, each with its dealer, unless one is malformed.
     pub fn from_dealings(dealings: &[(PartyId, Dealing)]) -> Option<Self> {
         let commitments = dealings.iter().map(|(_, dealing)| dealing.commitment.0);
@@ -125,6 +128,13 @@ impl EncryptionKey {
             masked,
             signature: ephemeral.sign(&compute_signed_digest(context, masked).0),
         }
+    }
+}
+
+impl Dealing {
+    /// Returns whether the commitment is a point of the curve.
+    pub fn has_valid_commitment(&self) -> bool {
+        CompressedEdwardsY(self.commitment.0).decompress().is_some()
     }
 }
 

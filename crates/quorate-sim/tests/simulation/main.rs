@@ -17,6 +17,7 @@ mod dropping_changes;
 mod faults_during_changes;
 mod faulty_memory;
 mod filtered_programs;
+mod flag_keys;
 mod inherited_algorithms;
 mod inherited_layers;
 mod input_resharing;
