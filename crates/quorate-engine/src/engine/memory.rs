@@ -21,7 +21,7 @@ const OPEN_PREPARATION_PERCENT: usize = 44;
 const DISPLACEMENT_DELAY: Duration = Duration::from_secs(30);
 /// The limit for the spooled preparations that are loaded for lagging peers.
 const SERVED_PREPARATION_PERCENT: usize = PREPARATION_PERCENT - OPEN_PREPARATION_PERCENT;
-/// The stage that prepares an open job starts only while all stages stay within this limit.
+/// Beside due jobs, the stage that prepares an open job starts only while all stages stay within this limit.
 const BACKGROUND_PERCENT: usize = 20;
 /// Touching a new page costs more than deriving the masks in it, so only the first jobs keep theirs.
 const PREPARED_MASK_PERCENT: usize = 4;
@@ -66,6 +66,7 @@ pub struct MemoryBudget {
 pub(crate) struct Admission {
     pub job_count: usize,
     pub admitted_bytes: usize,
+    has_due_job: bool,
     /// The size of the masks, checkpoints and segments that no admitted stage accounts for.
     held_bytes: usize,
     /// The first job whose stage does not fit.
@@ -166,6 +167,9 @@ impl MemoryBudget {
             self.prepared_bytes -= get_fit_time(position).map_or(0, |_| size_bytes);
             self.preparations.insert(position.job, fit_time);
         }
+        if (self.admission.first_waiting).is_some_and(|position| position.priority.is_due()) {
+            return 0;
+        }
         (self
             .get_share_bytes(OPEN_PREPARATION_PERCENT)
             .min(upload_limit_bytes))
@@ -216,11 +220,13 @@ impl MemoryBudget {
                 !self.has_waiting_stage()
                     && total_bytes <= self.get_share_bytes(START_PERCENT)
                     && (demand.position.priority.is_due()
+                        || !self.admission.has_due_job
                         || stage_bytes <= self.get_share_bytes(BACKGROUND_PERCENT))
             }
         };
         if is_admitted {
             self.admission.job_count += 1;
+            self.admission.has_due_job |= demand.position.priority.is_due();
             self.admission.admitted_bytes += demand.size_bytes;
         } else {
             self.admission.first_waiting.get_or_insert(demand.position);
@@ -432,20 +438,25 @@ mod tests {
     }
 
     #[test]
-    fn open_jobs_compute_in_a_fifth_of_the_budget_while_later_ones_get_their_bundles() {
+    fn open_jobs_beside_a_due_one_compute_in_a_fifth_of_the_budget_while_later_ones_get_their_bundles()
+     {
         let mut budget = create_budget();
         let positions = [0, 1, 2, 3].map(|index| JobPosition {
             priority: Priority::Open(Timestamp(0)),
             ..JobPosition::from_index(index)
         });
-        let admissions = [0, 1, 2].map(|index| {
-            budget.admit_stage(MemoryDemand {
-                position: positions[index],
-                size_bytes: 10,
-                is_evaluating: false,
-            })
-        });
-        assert_eq!(admissions, [true, true, false]);
+        for due_count in [0, 1] {
+            budget.restart_admission(0);
+            (0..due_count).for_each(|_| _ = admit_stages(&mut budget, 0, [(0, 0, false)]));
+            let admissions = [0, 1, 2].map(|index| {
+                budget.admit_stage(MemoryDemand {
+                    position: positions[index],
+                    size_bytes: 10,
+                    is_evaluating: false,
+                })
+            });
+            assert_eq!(admissions, [true, true, due_count == 0]);
+        }
         budget.admit_preparations(Timestamp(0), &positions.map(|position| (position, 10)), 0);
         assert!(!budget.is_preparation_waiting(positions[3].job));
     }

@@ -45,11 +45,12 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use quorate_api::input_shares::InputShares;
+use quorate_api::pairwise_keys::PairwiseKeys;
 use quorate_circuit::stage::InputId;
 use quorate_component::storage::{BlobName, StoredState};
 use quorate_evaluation::dealing::SegmentId;
 use quorate_types::identity::Identity;
-use quorate_types::ids::{BankSet, Digest, JobDigest, PartyId, PartySet, PlanDigest};
+use quorate_types::ids::{BankSet, Digest, JobDigest, PartySet, PlanDigest};
 use quorate_types::roster::Roster;
 use quorate_types::time::Timestamp;
 
@@ -105,16 +106,22 @@ pub struct Engine {
 }
 
 impl Engine {
-    /// Creates an engine without jobs.
+    /// Creates an engine without jobs. `spool_keys` must be those of the compiler version, which no segment's ID names.
     pub fn new(
         config: EngineConfig,
         mode: &'static ModeProperties,
         roster: Arc<Roster>,
-        (party, identity): (PartyId, Arc<Identity>),
+        (spool_keys, identity): (Arc<PairwiseKeys>, Arc<Identity>),
         stored: &StoredState,
     ) -> Self {
         Self {
-            resources: Resources::new(config, mode, roster, (party, identity), &stored.spool_files),
+            resources: Resources::new(
+                config,
+                mode,
+                roster,
+                (spool_keys, identity),
+                &stored.spool_files,
+            ),
             scheduler: Scheduler::default(),
             announcer: Announcer::default(),
             open_jobs: OpenJobs::default(),

@@ -10,7 +10,7 @@ use quorate_component::retry::RequestTable;
 use quorate_component::spool::SpoolKey;
 use quorate_math::SharingParameters;
 use quorate_types::identity::Identity;
-use quorate_types::ids::{PartyId, PartySet, PlanDigest};
+use quorate_types::ids::{PartySet, PlanDigest};
 use quorate_types::roster::Roster;
 
 use super::chunked::Downloads;
@@ -79,10 +79,9 @@ impl Resources {
         config: EngineConfig,
         mode: &'static ModeProperties,
         roster: Arc<Roster>,
-        (party, identity): (PartyId, Arc<Identity>),
+        (spool_keys, identity): (Arc<PairwiseKeys>, Arc<Identity>),
         spool_files: &BTreeMap<SpoolKey, u64>,
     ) -> Self {
-        let keys = PairwiseKeys::new(&roster, &identity, party);
         let parameters = roster.get_parameters();
         let party_count = parameters.party_count;
         let committee_size = config.committee_size.unwrap_or(party_count);
@@ -95,7 +94,7 @@ impl Resources {
             health: PeerHealth::new(party_count),
             faults: FaultLocator::new(parameters),
             memory: MemoryBudget::new(&config),
-            spool: Spool::new(keys.into(), config.spool_budget_bytes, spool_files),
+            spool: Spool::new(spool_keys, config.spool_budget_bytes, spool_files),
             catch_up: RequestTable::new(party_count, 1, window_bytes),
             mask_recovery: RequestTable::new(party_count, parameters.threshold + 1, window_bytes),
             downloads: Downloads::new(party_count),

@@ -110,6 +110,8 @@ pub struct Preparation {
     pub layout_digest: Digest,
     /// `None` while a bundle is missing, or the result of a packed preparation.
     pub inputs: Option<DealerInputs>,
+    /// Whether they are being read from the spool.
+    pub is_loading: bool,
     /// Present while this party can evaluate the stage of a packed preparation, and lacks its result.
     pub packed_shares: Option<Arc<PackedShares>>,
 }

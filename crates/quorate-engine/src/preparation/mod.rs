@@ -411,8 +411,10 @@ impl Preparations {
                 inputs,
             );
         }
+        let is_loading = generation.is_loading();
         self.generations.insert(binding, generation);
         Preparation {
+            is_loading,
             attempt: claim.attempt,
             id,
             continuity: claim.generation.continuity,
@@ -574,6 +576,7 @@ impl Preparations {
                 known.id,
                 known.attempt,
                 known.inputs.is_some(),
+                known.is_loading,
                 known.packed_shares.is_some(),
             )
         };

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use std::io::Write;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::{fs, io};
 
 use quorate_component::spool::{SpoolEvent, SpoolKey, SpoolOperation};
@@ -28,6 +29,8 @@ struct SpoolDirectory {
     path: PathBuf,
     reserve_bytes: u64,
     sink: EventSink,
+    /// Whether the last write or read has failed, so that further errors are not logged.
+    is_failing: AtomicBool,
 }
 
 impl SpoolFiles {
@@ -43,6 +46,7 @@ impl SpoolFiles {
                 path,
                 reserve_bytes: config.reserve_bytes,
                 sink,
+                is_failing: AtomicBool::new(false),
             }),
             writer: PriorityPool::new("spool-write", 1)?,
             readers: PriorityPool::new("spool-read", READ_THREAD_COUNT)?,
@@ -76,8 +80,11 @@ impl SpoolDirectory {
             }
             SpoolOperation::Delete(key) => return delete_file(&self.path, key),
         };
+        let was_failing = self.is_failing.swap(event.is_err(), Ordering::Relaxed);
         (self.sink)(StorageEvent::Spool(event.unwrap_or_else(|error| {
-            tracing::warn!(path = %self.path.display(), %error, "a spool file is unusable, so its job may be prepared later");
+            if !was_failing {
+tracing::warn!(path = %self.path.display(), %error, "the spool is unusable, so open jobs may be prepared later; check `spool_directory` and its free space");
+}
             delete_file(&self.path, key);
             SpoolEvent::Lost(key)
         })));

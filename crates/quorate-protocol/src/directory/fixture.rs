@@ -111,8 +111,11 @@ pub(crate) fn create_resources(context: &mut Context) -> Resources {
         engine: Engine::new(
             EngineConfig::default(),
             &quorate_engine::engine::PRSS_PROPERTIES,
-            roster,
-            (quorate_types::ids::PartyId(0), identity),
+            roster.clone(),
+            (
+                PairwiseKeys::new(&roster, &identity, quorate_types::ids::PartyId(0)).into(),
+                identity,
+            ),
             &stored,
         ),
     }

@@ -76,15 +76,13 @@ impl Mode {
         config: &PartyConfig,
         roster: &LiveRoster,
         key_setup: KeySetup,
-        party: Arc<CodedParty>,
+        (party, compiler_keys): (Arc<CodedParty>, Arc<PairwiseKeys>),
     ) -> Self {
         let identity = &config.identity;
         if roster.get_parameters().is_dealt {
-            let dealing_keys = PairwiseKeys::new(roster, identity, config.party)
-                .derive_compiler_keys(config.directory.compiler_version);
             return Self {
                 key_setup: None,
-                randomness: Randomness::Dealt(dealing_keys.into(), BTreeMap::new()),
+                randomness: Randomness::Dealt(compiler_keys, BTreeMap::new()),
                 properties: &DEALT_PROPERTIES,
                 inputs: Box::new(DealtInputs::new(roster.clone(), party)),
                 bundles: &DealtBundles,
@@ -128,7 +126,17 @@ impl Components {
         let live_roster = LiveRoster::new(roster());
         let coded_random = &mut random.derive_source();
         let coded_party = Arc::new(CodedParty::new(pairwise_keys.clone(), coded_random));
-        let mode = Mode::from_config(&config, &live_roster, setup, coded_party.clone());
+
+        let compiler_keys = Arc::new(
+            PairwiseKeys::new(&config.roster, &config.identity, party)
+                .derive_compiler_keys(config.directory.compiler_version),
+        );
+        let mode = Mode::from_config(
+            &config,
+            &live_roster,
+            setup,
+            (coded_party.clone(), compiler_keys.clone()),
+        );
         let keys = KeyEpochs::new(mode.key_setup, config.directory.key_rotation_period);
         let members = Members::new(party, live_roster.clone(), identity());
         let mut directory = Directory::new(
@@ -168,7 +176,7 @@ impl Components {
                 config.engine,
                 mode.properties,
                 roster(),
-                (party, identity()),
+                (compiler_keys, identity()),
                 stored,
             ),
             results: Results::new(pairwise_keys, config.roster.get_epoch(), stored),

@@ -159,7 +159,7 @@ fn conflict_changes_only_the_value_of_its_job_also_at_absent_and_restarted_parti
     });
     cluster.partition_network([3]);
     bind_plan(&mut cluster, 0..3, PLAN);
-    cluster.run_for(5000);
+    cluster.run_for(3000);
     let value = old_value.derive_job_value(1);
     assert_ne!(value, old_value);
     assert_eq!(bind_plan(&mut cluster, 0..3, PLAN), [Some(value); 3]);

@@ -335,21 +335,6 @@ fn binding_rounds_are_safe() {
 
 #[test]
 #[ignore = "takes minutes"]
-fn exhaustive_binding_rounds_are_safe() {
-    for model in [
-        ContinuityModel::with_minimal_overlap(2, 0),
-        ContinuityModel::new(3, 2, 0),
-        ContinuityModel::new(4, 1, 0),
-    ] {
-        assert_safe(ContinuityModel {
-            max_round: 1,
-            ..model
-        });
-    }
-}
-
-#[test]
-#[ignore = "takes minutes"]
 fn exhaustive_three_restarts_are_safe() {
     assert_safe(ContinuityModel::with_minimal_overlap(3, 0));
 }

@@ -7,6 +7,11 @@ use super::state::RunPhase;
 use crate::engine::trace::Observation;
 
 impl Job {
+    fn is_reading_spool(&self) -> bool {
+        (self.state.grant.as_ref()).is_some_and(|grant| grant.preparation.is_loading)
+            || self.mode.get_pool().is_some_and(|pool| pool.is_loading())
+    }
+
     /// Returns the state that the job's trace records.
     pub(super) fn observe_state(&self) -> Observation {
         let state = &self.state;
@@ -23,6 +28,7 @@ impl Job {
                     Some(Activity::Computing) => Activity::Computing,
                     _ if state.waiting_since.is_some() => Activity::Memory,
                     Some(Activity::Votes) if !is_decided => Activity::Agreement,
+                    Some(Activity::Randomness) | None if self.is_reading_spool() => Activity::Disk,
                     Some(activity) => activity,
                     None => Activity::Randomness,
                 };

@@ -65,11 +65,12 @@ pub(super) fn run_test_with_parties(
     };
     let mut assignment = build_assignment(mode, randomness);
     assignment.decided_plan = Some(DecidedPlan::from_test_digest(assignment.plan));
+    let keys = PairwiseKeys::new(&roster, &identity, party);
     let mut resources = Resources::new(
         Default::default(),
         mode.get_properties(),
         roster.into(),
-        (party, identity.into()),
+        (keys.into(), identity.into()),
         &Default::default(),
     );
     let mut base = Context {

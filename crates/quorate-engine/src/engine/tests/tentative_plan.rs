@@ -126,7 +126,7 @@ impl Cluster {
                 config,
                 mode.get_properties(),
                 roster.clone(),
-                (party, Arc::new(identity)),
+                (pairwise_keys.clone(), Arc::new(identity)),
                 &stored,
             );
             let randomness: Arc<dyn RandomnessSource> = match mode {
@@ -251,6 +251,7 @@ impl Cluster {
                 id: self.get_preparation_id(),
                 continuity: ContinuityValue::from_bytes([0; 16]),
                 key_epoch: 0,
+                is_loading: false,
                 inputs: Some(self.parties[party.to_index()].inputs.clone()),
             });
             self.update_engine(party, |engine, context| {

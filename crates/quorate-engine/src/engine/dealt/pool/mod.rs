@@ -287,6 +287,13 @@ impl SegmentPool {
             })
     }
 
+    /// Returns whether the segment of the current stage is being read from the spool.
+    pub(crate) fn is_loading(&self) -> bool {
+        let first = self.state.window.get_segments().first();
+        (first.and_then(|id| self.state.entries.get(id)))
+            .is_some_and(|entry| entry.spooling.is_loading())
+    }
+
     /// Returns whether `stage_index` has an exact forecast.
     pub(crate) fn is_forecast_exact(&self, stage_index: u32) -> bool {
         self.state.window.is_forecast_exact(stage_index)

@@ -56,6 +56,37 @@ pub(crate) struct Record {
     proven_dealers: PartySet,
 }
 
+impl Record {
+    /// Returns whether the record has all that `entry` of the segment `id` counts on. A file is rewritten as the
+    /// entry grows, so an authentic one can be outdated.
+    fn covers_entry(&self, id: SegmentId, entry: &Entry, context: &JobContext) -> bool {
+        if let Some((dealers, _)) = self.segment {
+            return entry.dealers == Some(dealers);
+        }
+        let has_correction = |index: usize, dealer| {
+            entry.parts[index].corrections.contains_key(&dealer)
+                || self
+                    .parts
+                    .get(index)
+                    .is_some_and(|(corrections, _)| corrections.contains_key(&dealer))
+                || entry
+                    .dealers
+                    .is_some_and(|dealers| !dealers.contains(dealer))
+                || id.get_part(index).get_correction_size_bytes(
+                    context.parameters,
+                    dealer,
+                    context.party,
+                ) == 0
+        };
+        !entry.is_extracted
+            && (entry.parts.iter().enumerate()).all(|(index, part)| {
+                part.received_dealers
+                    .iter()
+                    .all(|dealer| has_correction(index, dealer))
+            })
+    }
+}
+
 impl Spooling {
     pub(super) fn new(id: SegmentId) -> Self {
         let content = Digest::from_value("quorate v1 spooled segment", &id);
@@ -80,6 +111,10 @@ impl Spooling {
     /// Returns whether the entry may lack only what its file has.
     pub(super) fn is_unread(&self) -> bool {
         self.state == FileState::Unread
+    }
+
+    pub(super) fn is_loading(&self) -> bool {
+        self.is_loading
     }
 
     pub(super) fn is_settled(&self) -> bool {
@@ -233,11 +268,8 @@ pub(super) fn finish_load(
     else {
         return;
     };
-    let has_own_claim = |record: &Record| {
-        (record.segment.iter()).all(|&(dealers, _)| entry.dealers == Some(dealers))
-    };
-    let Some(record) = record.filter(has_own_claim) else {
-        tracing::warn!(job = ?id.job, id.stage_index, "a spool file is damaged, so its segment is dealt again");
+    let Some(record) = record.filter(|record| record.covers_entry(id, entry, context)) else {
+        tracing::warn!(job = ?id.job, id.stage_index, "a spool file is damaged or outdated, so its segment is dealt again");
         context.engine.spool.delete_file(entry.spooling.key);
         return reset_entry(pool, id);
     };
@@ -267,4 +299,37 @@ pub(super) fn finish_load(
     } else {
         FileState::Current
     };
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::engine::dealt::pool::fixture::{SEGMENT, run_pool_test};
+
+    #[test]
+    fn earlier_version_of_a_file_resets_its_entry() {
+        for (recorded_count, is_extracted, expected) in
+            [(4, false, true), (2, false, false), (4, true, false)]
+        {
+            run_pool_test(|pool, context| {
+                let entry = pool.insert_entry(SEGMENT);
+                (entry.parts[0].received_dealers, entry.is_extracted) =
+                    (PartySet::with_all(4), is_extracted);
+                (entry.spooling.state, entry.spooling.is_loading) = (FileState::Unloaded, true);
+                let corrections = PartySet::with_all(recorded_count)
+                    .iter()
+                    .map(|dealer| (dealer, Bytes::new()));
+                let record = Record {
+                    segment: None,
+                    parts: vec![(corrections.collect(), PartySet::default())],
+                    active_part_count: 1,
+                    proven_dealers: PartySet::default(),
+                };
+                finish_load(pool, context, SEGMENT, Some(record));
+                let entry = pool.insert_entry(SEGMENT);
+                assert_eq!(entry.parts[0].received_dealers.len() == 4, expected);
+                assert!(!entry.is_extracted && !entry.spooling.is_spooled());
+            });
+        }
+    }
 }
