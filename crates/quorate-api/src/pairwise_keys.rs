@@ -8,6 +8,8 @@ use zeroize::Zeroizing;
 
 /// The size of the synthetic nonce that precedes an encrypted value.
 const NONCE_BYTES: usize = 16;
+/// The room for the nonce in the data of [`PairwiseKeys::encrypt_in_place`].
+pub const STORAGE_HEADER: [u8; NONCE_BYTES] = [0; NONCE_BYTES];
 
 /// One bank's secret with each party, itself included.
 pub struct PairwiseKeys {
@@ -77,18 +79,32 @@ impl PairwiseKeys {
     /// Encrypts `plaintext` for this party's own disk. The nonce is a keyed hash of `plaintext`, so no rollback
     /// repeats a keystream for other data, and it authenticates the result.
     pub fn encrypt_stored(&self, plaintext: &[u8]) -> Vec<u8> {
-        let nonce = self.compute_storage_nonce(plaintext);
-        let mut output = [&nonce, plaintext].concat();
-        self.apply_storage_keystream(&nonce, &mut output[NONCE_BYTES..]);
+        let mut output = [&STORAGE_HEADER, plaintext].concat();
+        self.encrypt_in_place(&mut output);
         output
+    }
+
+    /// Like [`Self::encrypt_stored`], for `data` that has [`STORAGE_HEADER`] before the plaintext.
+    pub fn encrypt_in_place(&self, data: &mut [u8]) {
+        let (header, plaintext) = data.split_first_chunk_mut().expect("the data has a header");
+        *header = self.compute_storage_nonce(plaintext);
+        self.apply_storage_keystream(header, plaintext);
+    }
+
+    /// Inverts [`Self::encrypt_in_place`], except for the header. Returns whether `data` was a result of it.
+    pub fn decrypt_in_place(&self, data: &mut [u8]) -> bool {
+        data.split_first_chunk_mut().is_some_and(|(nonce, text)| {
+            self.apply_storage_keystream(nonce, text);
+            self.compute_storage_nonce(text) == *nonce
+        })
     }
 
     /// Inverts [`Self::encrypt_stored`]. Returns `None` if `data` is no result of it under these keys.
     pub fn decrypt_stored(&self, data: &[u8]) -> Option<Zeroizing<Vec<u8>>> {
-        let (nonce, ciphertext) = data.split_first_chunk()?;
-        let mut plaintext = Zeroizing::new(ciphertext.to_vec());
-        self.apply_storage_keystream(nonce, &mut plaintext);
-        (self.compute_storage_nonce(&plaintext) == *nonce).then_some(plaintext)
+        let mut data = Zeroizing::new(data.to_vec());
+        self.decrypt_in_place(&mut data)
+            .then(|| data.drain(..NONCE_BYTES).count())?;
+        Some(data)
     }
 
     fn compute_storage_nonce(&self, plaintext: &[u8]) -> [u8; NONCE_BYTES] {

@@ -2,23 +2,24 @@
 //!
 //! A file only caches what the party could fetch or compute again. Its name comes from a decided claim or a
 //! segment's ID under the job's current continuity value, and its authenticated content repeats that name. So
-//! no file, however it was restored, changes which randomness a plan uses. `docs/spool.md` has the rules.
+//! no file, however it was restored, changes which randomness a plan uses. Only a [`Binding`] outlives that value. `docs/spool.md` has the rules.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use bytes::Bytes;
-use quorate_api::pairwise_keys::PairwiseKeys;
+use quorate_api::pairwise_keys::{PairwiseKeys, STORAGE_HEADER};
 use quorate_circuit::machine::Buffer;
 use quorate_component::peers::timeouts::SPOOL_RETRY_DELAY;
 use quorate_component::spool::{SpoolEvent, SpoolKey, SpoolOperation};
-use quorate_types::ids::{JobDigest, append_encoding};
+use quorate_types::ids::{Digest, JobDigest, PlanDigest, append_encoding, encode_value};
 use quorate_types::time::Timestamp;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 /// The slot of a job's preparation. A segment has the index of its stage.
 pub(crate) const PREPARATION_SLOT: u32 = u32::MAX;
+const BINDING_SLOT: u32 = PREPARATION_SLOT - 1;
 
 struct Entry {
     size_bytes: u64,
@@ -40,6 +41,18 @@ pub struct Spool {
     operations: VecDeque<SpoolOperation>,
 }
 
+/// The fact that a plan has been bound under the continuity value of a preparation. No other plan can ever be,
+/// so this one may go on using the preparation under a later value.
+#[derive(Clone, Copy, Serialize)]
+pub struct Binding {
+    /// The job of the plan.
+    pub job: JobDigest,
+    /// The decided plan.
+    pub plan: PlanDigest,
+    /// The digest of the PRSS keys, which a rollback can replace within one key epoch.
+    pub key_digest: Digest,
+}
+
 /// The unverified content of a file.
 pub struct SpoolFile {
     pub(crate) key: SpoolKey,
@@ -48,16 +61,32 @@ pub struct SpoolFile {
 }
 
 impl SpoolFile {
-    /// Returns the value, if this party has written it under this key. Call it inside a compute task.
+    /// Returns the encoded value, if this party has written it under this key. Call it inside a compute task.
+    pub(crate) fn decrypt_value(self) -> Option<Bytes> {
+        let mut data = Buffer::from(Vec::from(self.data));
+        let header = encode_header(self.key);
+        let is_authentic = self.keys.decrypt_in_place(&mut data)
+            && data[STORAGE_HEADER.len()..].starts_with(&header[STORAGE_HEADER.len()..]);
+        is_authentic.then(|| Bytes::from_owner(data).slice(header.len()..))
+    }
+
+    /// Like [`Self::decrypt_value`], and decodes the value.
     pub(crate) fn decode_value<T: DeserializeOwned>(self) -> Option<T> {
-        let plaintext = self.keys.decrypt_stored(&self.data)?;
-        postcard::from_bytes(plaintext.strip_prefix(&encode_header(self.key)[..])?).ok()
+        postcard::from_bytes(&self.decrypt_value()?).ok()
+    }
+}
+
+pub(crate) fn build_preparation_key(job: JobDigest, preparation: PlanDigest) -> SpoolKey {
+    SpoolKey {
+        job,
+        slot: PREPARATION_SLOT,
+        content: preparation.0,
     }
 }
 
 fn encode_header(key: SpoolKey) -> Vec<u8> {
     append_encoding(
-        &[],
+        &STORAGE_HEADER,
         &("quorate v1 spool file", key.job, key.slot, key.content),
     )
 }
@@ -189,8 +218,9 @@ impl Spool {
             },
         );
         let encode = move || {
-            let plaintext = Buffer::from(append_encoding(&encode_header(key), &build_value()));
-            keys.encrypt_stored(&plaintext).into()
+            let mut data = append_encoding(&encode_header(key), &build_value());
+            keys.encrypt_in_place(&mut data);
+            data.into()
         };
         self.operations
             .push_back(SpoolOperation::Write(key, Box::new(encode)));
@@ -205,6 +235,39 @@ impl Spool {
         if let Some(entry) = self.entries.remove(&key) {
             self.size_bytes -= entry.size_bytes;
             self.operations.push_back(SpoolOperation::Delete(key));
+        }
+    }
+
+    /// Records that the plan of `binding` is bound under the continuity value of the spooled `preparation`.
+    pub fn record_binding(&mut self, now: Timestamp, binding: Binding, preparation: PlanDigest) {
+        let (key, deadline) = (
+            self.build_binding_key(binding, preparation),
+            Timestamp::default(),
+        );
+        if self
+            .entries
+            .contains_key(&build_preparation_key(binding.job, preparation))
+            && !self.entries.contains_key(&key)
+            && self.make_room(now, key, deadline, 0)
+        {
+            self.write_file(key, deadline, 0, || ());
+        }
+    }
+
+    /// Returns whether any process of this party has called [`Self::record_binding`] with these arguments.
+    pub fn has_binding(&self, binding: Binding, preparation: PlanDigest) -> bool {
+        self.entries
+            .contains_key(&self.build_binding_key(binding, preparation))
+    }
+
+    /// The name is the whole record. Only this party can compute it.
+    fn build_binding_key(&self, binding: Binding, preparation: PlanDigest) -> SpoolKey {
+        let statement = encode_value(&("quorate v1 spooled binding", binding, preparation));
+        let content = Digest::from_bytes(&self.keys.encrypt_stored(&statement));
+        SpoolKey {
+            job: binding.job,
+            slot: BINDING_SLOT,
+            content,
         }
     }
 
@@ -266,7 +329,7 @@ impl Spool {
 #[cfg(test)]
 pub(crate) mod tests {
     use quorate_math::SharingParameters;
-    use quorate_types::ids::{Digest, PartyId};
+    use quorate_types::ids::PartyId;
     use quorate_types::roster::Roster;
     use rand::SeedableRng;
 
@@ -345,6 +408,37 @@ pub(crate) mod tests {
         );
         spool.retain_jobs(&[(keys[3].job, NOW)].into());
         assert_eq!(spool.get_size_bytes(), 10);
+    }
+
+    #[test]
+    fn binding_holds_only_for_its_plan_keys_and_preparation() {
+        let [first, second] = [1, 2].map(|byte| Digest([byte; 32]));
+        let binding = Binding {
+            job: JobDigest(first),
+            plan: PlanDigest(first),
+            key_digest: first,
+        };
+        let spool = &mut create_spool(0, 100);
+        write_file(
+            spool,
+            NOW,
+            build_preparation_key(binding.job, PlanDigest(first)),
+        );
+        spool.record_binding(NOW, binding, PlanDigest(first));
+        assert!(spool.has_binding(binding, PlanDigest(first)));
+        assert!(!spool.has_binding(binding, PlanDigest(second)));
+        for other in [
+            Binding {
+                plan: PlanDigest(second),
+                ..binding
+            },
+            Binding {
+                key_digest: second,
+                ..binding
+            },
+        ] {
+            assert!(!spool.has_binding(other, PlanDigest(first)));
+        }
     }
 
     #[test]

@@ -90,6 +90,13 @@ impl Simulation {
         self.network.set_bandwidth(bandwidth_mbit);
     }
 
+    /// Puts each party's current spool into its backup, as if a restore left the spool alone.
+    pub fn add_spools_to_backups(&mut self) {
+        for machine in &mut self.machines {
+            machine.backup.spool_files = machine.disk.image.spool_files.clone();
+        }
+    }
+
     /// Swaps and truncates about two thirds of the spool files of `parties`, which may be running.
     pub fn damage_spools(&mut self, parties: PartySet) {
         for party in parties.iter() {

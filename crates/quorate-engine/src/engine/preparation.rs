@@ -21,7 +21,7 @@ use crate::preparation::{
     AttemptState, Demand, PackedProgress, Preparation, PreparationId, Preparations,
     PreparedProgram, ResultEncoder,
 };
-use crate::spool::{PREPARATION_SLOT, Spool, SpoolFile};
+use crate::spool::{Binding, PREPARATION_SLOT, Spool, SpoolFile};
 
 impl Engine {
     /// Returns the digest of the preparation that the current attempt of `plan` uses.
@@ -100,6 +100,16 @@ impl Engine {
     /// Returns whether a further preparation may be loaded for a peer, beside those of `served_bytes`.
     pub fn may_serve_preparation(&self, served_bytes: usize) -> bool {
         self.resources.memory.may_serve_preparation(served_bytes)
+    }
+
+    /// Returns what binds a preparation to `plan` in the spool, if the plan is decided and has PRSS keys.
+    pub fn build_binding(&self, plan: PlanDigest) -> Option<Binding> {
+        let assignment = &self.scheduler.get_job(plan)?.state.assignment;
+        Some(Binding {
+            job: assignment.position.job,
+            plan: assignment.decided_plan?.get_digest(),
+            key_digest: assignment.get_key_digest()?,
+        })
     }
 
     /// Returns the spool, which the engine shares with the preparations.

@@ -14,6 +14,7 @@ use super::bundle::BundleScheme;
 use super::claim::{Claim, GenerationId, PreparationId};
 use super::packed_stage::PackedProgress;
 use crate::job_order::{JobPosition, Priority, compute_size_delay};
+use crate::spool::Binding;
 
 impl Priority {
     /// That of a bundle which is needed only if another does not arrive.
@@ -101,6 +102,8 @@ pub struct Demand<'a> {
     pub key_epoch: u64,
     /// A claim is usable only under the job's continuity value that it was dealt for.
     pub continuity: Option<ContinuityValue>,
+    /// With PRSS, what the spool must record for the decided plan to use a claim of an earlier value.
+    pub binding: Option<Binding>,
     /// The decided claim of its latest attempt that has one.
     pub claim: Option<&'a Claim>,
     /// Whether this party knows of a submission to the job.

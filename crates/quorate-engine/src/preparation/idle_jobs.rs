@@ -5,14 +5,14 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use quorate_component::peers::timeouts::PREPARATION_PROGRESS_LIFETIME;
-use quorate_component::spool::SpoolKey;
+
 use quorate_types::ids::{Digest, JobDigest, PartyId};
 
 use super::generation::Generation;
-use super::{Demand, JobState, PreparationId, Preparations};
+use super::{Demand, JobState, Preparations};
 use crate::job_order::JobPosition;
 use crate::preparation::context::Context;
-use crate::spool::{PREPARATION_SLOT, Spool, SpoolFile};
+use crate::spool::{Spool, SpoolFile, build_preparation_key};
 
 /// What a job needs of [`Preparations::advance_jobs`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -55,14 +55,6 @@ impl SpooledJobs {
     }
 }
 
-pub(super) fn build_spool_key(job: JobDigest, id: PreparationId) -> SpoolKey {
-    SpoolKey {
-        job,
-        slot: PREPARATION_SLOT,
-        content: id.digest.0,
-    }
-}
-
 impl Preparations {
     /// Compares `demand` with the spool and with the peers' announcements. Unless [`Self::suspend_job`] follows, the
     /// next [`Self::advance_jobs`] either gets `demand` or frees the job's memory.
@@ -70,8 +62,8 @@ impl Preparations {
         let job = demand.position.job;
         self.resume_job(job);
         let rejected = self.jobs.get(&job).map_or(&[][..], |state| &state.rejected);
-        let spooled = (self.find_usable_claim(demand, rejected))
-            .filter(|&(_, id)| spool.has_file(build_spool_key(job, id)));
+        let spooled = (self.find_usable_claim(demand, spool, rejected))
+            .filter(|&(_, id)| spool.has_file(build_preparation_key(job, id.digest)));
         let generation = spooled.map(|(claim, _)| {
             (
                 claim.generation.compute_digest(),
@@ -87,7 +79,7 @@ impl Preparations {
         if demand.position.priority.is_due() || !demand.accepts_claim(claim, id) {
             return Activity::Active;
         }
-        if spool.is_verified(build_spool_key(job, id))
+        if spool.is_verified(build_preparation_key(job, id.digest))
             && !self.holdings.is_needed(context.responsive_peers, binding)
             && self.find_leavers(context, demand, next).is_empty()
         {

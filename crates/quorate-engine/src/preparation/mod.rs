@@ -43,14 +43,14 @@ pub use self::generation::TaskOutput;
 pub use self::holdings::Message;
 use self::holdings::{Holding, Holdings};
 pub use self::idle_jobs::Activity;
-use self::idle_jobs::{IdleJob, SpooledJobs, build_spool_key};
+use self::idle_jobs::{IdleJob, SpooledJobs};
 use self::packed_stage::PackedCodec;
 pub use self::packed_stage::PackedProgress;
 use self::packing_policy::FallbackTimer;
 use crate::dealer_timers::{ReplacementTimer, SlowDealerBackoff};
 use crate::job_order::Priority;
 use crate::preparation::context::Context;
-use crate::spool::Spool;
+use crate::spool::{Spool, build_preparation_key};
 
 /// Without an event, the demands are evaluated at this interval, unless all are open jobs with complete preparations.
 const ADVANCE_INTERVAL: Duration = Duration::from_millis(100);
@@ -292,7 +292,7 @@ impl Preparations {
             return self.publish_preparation(demand.position.job, job, None);
         };
         let has_private_blobs = self.scheme.has_private_blobs();
-        let usable = self.find_usable_claim(demand, &job.rejected);
+        let usable = self.find_usable_claim(demand, pass.spool, &job.rejected);
         let preparation = usable.map(|(claim, id)| self.complete_claim(pass, demand, claim, id));
         self.publish_preparation(demand.position.job, job, preparation);
         if let Some((claim, _)) = usable.filter(|_| has_private_blobs) {
@@ -355,14 +355,20 @@ impl Preparations {
     fn find_usable_claim<'a>(
         &self,
         demand: &Demand<'a>,
+        spool: &Spool,
         rejected: &[PreparationId],
     ) -> Option<(&'a Claim, PreparationId)> {
         (demand.claim)
-            .filter(|claim| Some(claim.generation.continuity) == demand.continuity)
             .filter(|claim| claim.generation.key_epoch == demand.key_epoch)
             .filter(|claim| claim.generation.layout_digest == demand.program.layout_digest)
             .map(|claim| (claim, claim.compute_id(self.scheme.has_private_blobs())))
             .filter(|(_, id)| !rejected.contains(id))
+            .filter(|(claim, id)| {
+                Some(claim.generation.continuity) == demand.continuity
+                    || demand
+                        .binding
+                        .is_some_and(|binding| spool.has_binding(binding, id.digest))
+            })
     }
 
     fn complete_claim(
@@ -379,7 +385,7 @@ impl Preparations {
             true => Priority::SPARE,
             false => demand.position.priority,
         };
-        let key = build_spool_key(demand.position.job, id);
+        let key = build_preparation_key(demand.position.job, id.digest);
         generation.update_load(
             pass.context,
             (pass.content, pass.spool),
@@ -675,6 +681,7 @@ mod tests {
             position,
             key_epoch: 0,
             continuity,
+            binding: None,
             claim: None,
             has_inputs: false,
             packed_progress: PackedProgress::default(),

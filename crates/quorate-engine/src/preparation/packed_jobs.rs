@@ -228,6 +228,7 @@ mod tests {
                 },
                 key_epoch: 0,
                 continuity: Some(ContinuityValue::from_bytes([1; 16])),
+                binding: None,
                 claim: None,
                 has_inputs,
                 state: Default::default(),

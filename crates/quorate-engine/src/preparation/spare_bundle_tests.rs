@@ -56,6 +56,7 @@ fn list_requested_dealers(priority: Priority, standby: Option<u8>) -> Vec<u8> {
         },
         key_epoch: 0,
         continuity: Some(generation.continuity),
+        binding: None,
         claim: None,
         has_inputs: false,
         packed_progress: PackedProgress::default(),

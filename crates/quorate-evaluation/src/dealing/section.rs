@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 
+use bytes::Bytes;
 use quorate_circuit::machine::Buffer;
 use quorate_math::Field;
 
@@ -9,9 +10,19 @@ use quorate_math::Field;
 ///
 /// The rows fit the free blocks that corrections leave in the heap. One buffer for all of them would
 /// grow the heap instead (`journal/hundred-parties.md`).
-#[derive(Debug, serde::Serialize, serde::Deserialize)]
+#[derive(derive_more::Debug)]
+#[debug("Section({} redacted rows)", rows.len())]
 pub struct Section {
-    pub(super) rows: Vec<Buffer>,
+    /// They have equal sizes. Their owners erase them when they are dropped.
+    pub rows: Vec<Bytes>,
+}
+
+impl From<Vec<Buffer>> for Section {
+    fn from(rows: Vec<Buffer>) -> Self {
+        Self {
+            rows: rows.into_iter().map(Bytes::from_owner).collect(),
+        }
+    }
 }
 
 /// Consecutive shares, in parts of whole elements.
@@ -29,12 +40,6 @@ impl Section {
             parts.push(part);
         }
         ShareParts(parts)
-    }
-}
-
-impl From<Vec<Buffer>> for Section {
-    fn from(rows: Vec<Buffer>) -> Self {
-        Self { rows }
     }
 }
 
@@ -83,7 +88,7 @@ mod tests {
     #[test]
     fn every_range_and_offset_reads_as_in_one_buffer() {
         let bytes: Vec<u8> = (1..=24).collect();
-        let rows = bytes.chunks(8).map(|row| row.to_vec().into()).collect();
+        let rows = bytes.chunks(8).map(Bytes::copy_from_slice).collect();
         let section = Section { rows };
         for (start, end) in (0..=24).flat_map(|end| (0..=end).map(move |start| (start, end))) {
             let shares = section.get_shares(start..end);

@@ -93,7 +93,7 @@ pub struct SegmentId {
 }
 
 /// One party's shares of a segment. Each section has at least the size of the [`Demand`].
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Debug)]
 pub struct Segment {
     /// Shares of uniform elements.
     pub elements: Section,
@@ -154,9 +154,7 @@ impl SegmentId {
             .get_dealt_sizes(parameters, dealer_count)
             .map(|row_bytes| {
                 let rows = (parameters.threshold..dealer_count).map(|_| Buffer::new(row_bytes));
-                Section {
-                    rows: rows.collect(),
-                }
+                Vec::from_iter(rows)
             });
         for (index, corrections) in corrections.iter().enumerate() {
             let part = self.get_part(index);
@@ -169,7 +167,7 @@ impl SegmentId {
                         (keystream, range.map(|range| &corrections[&dealer][range]))
                     })
                     .collect();
-                let rows = sections[section].rows.iter_mut();
+                let rows = sections[section].iter_mut();
                 extract_sharings(
                     self.demand.field,
                     SECTION_KINDS[section] == SharingKind::Chosen,
@@ -179,7 +177,7 @@ impl SegmentId {
                 );
             }
         }
-        let [elements, bits, zeros] = sections;
+        let [elements, bits, zeros] = sections.map(Section::from);
         Segment {
             elements,
             bits,

@@ -7,6 +7,7 @@ use quorate_api::job_id::JobId;
 use quorate_api::plan::{Closing, Plan};
 use quorate_circuit::{Phase, ProgramContext};
 use quorate_component::peers::timeouts::IDLE_REPEAT_INTERVAL;
+use quorate_engine::decided_plan::HashedPlan;
 use quorate_engine::engine::{Assignment, Engine, PreparationGrant, RandomnessSource};
 use quorate_engine::job_order::{JobPosition, Priority};
 use quorate_engine::preparation::{
@@ -50,9 +51,11 @@ impl<'a> Pass<'a, '_> {
         &mut self,
         context: &Context,
         id: &JobId,
-        plan: Option<&Plan>,
+        plan: Option<&HashedPlan>,
         state: AttemptState,
     ) -> Option<(Demand<'a>, Activity)> {
+        let binding = plan.and_then(|plan| self.engine.build_binding(plan.digest));
+        let plan = plan.map(|plan| &*plan.value);
         let (directory, job) = (self.directory, self.directory.get_job(id)?);
         let (deadline, expected_key_epoch) =
             (get_ranked_deadline(job), directory.choose_key_epoch(id)?);
@@ -81,6 +84,7 @@ impl<'a> Pass<'a, '_> {
                 _ => expected_key_epoch,
             },
             continuity: get_job_continuity(directory, id),
+            binding,
             claim: job.get_claim(),
             has_inputs: job.iter_input_blobs().next().is_some(),
             state,
@@ -154,7 +158,7 @@ impl Runs {
         let (mut total_bytes, mut served_bytes) = (0, 0);
         for (plan, job, state) in pass.engine.list_unshuffled_plans(context) {
             if let Some(id) = self.get_job_id(plan) {
-                let plan = self.get_started_plan(id).map(|plan| &*plan.value);
+                let plan = self.get_started_plan(id);
                 if let Some((demand, _)) = pass.review_job(context, id, plan, state) {
                     total_bytes += demand.program.size_bytes;
                     ids.insert(job, id.clone());
@@ -375,8 +379,15 @@ impl Runs {
             .filter(|plan| plan.value.closing.get_key_epoch() == key_epoch)
         {
             let plan = plan.digest;
-            let is_bound = self.get_started_decision(id).is_some()
+            let mut is_bound = self.get_started_decision(id).is_some()
                 && bind_decided_plan(&mut resources.directory, id) == Some(preparation.continuity);
+            if let Some(binding) = resources.engine.build_binding(plan) {
+                let spool = resources.engine.get_spool_mut();
+                match is_bound {
+                    true => spool.record_binding(context.now, binding, preparation.id.digest),
+                    false => is_bound = spool.has_binding(binding, preparation.id.digest),
+                }
+            }
             resources.engine.set_preparation(
                 context,
                 plan,

@@ -247,3 +247,24 @@ fn restored_files_serve_no_second_plan() -> TestResult {
     }
     Ok(())
 }
+
+/// The parties roll back to before the last input, and keep the spools of the first plans, with their bindings.
+#[test]
+#[ignore = "second tier"]
+fn spooled_binding_serves_no_second_plan() -> TestResult {
+    let mut simulation = prepare_jobs(build_config(Mode::Prss), 7)?;
+    let parties = PartySet::with_all(PARTY_COUNT);
+    simulation.take_backup(parties);
+    simulation.run_until("a job has a result", 2 * SUBMISSION_DELAY, |simulation| {
+        simulation.count_results() > 0
+    })?;
+    simulation.add_spools_to_backups();
+    simulation.apply_rollback(&Rollback {
+        delay: Duration::ZERO,
+        survivors: PartySet::default(),
+        partition_duration: Duration::ZERO,
+    });
+    simulation.run_for(3 * PREPARATION_TIME);
+    assert!(count_consuming_plans(&simulation.check_secrecy()?) as u64 > JOB_COUNT);
+    Ok(())
+}

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use quorate_component::peers::timeouts::{CORRECTION_TIMEOUT, IDLE_REPEAT_INTERVAL};
 use quorate_component::spool::SpoolKey;
-use quorate_evaluation::dealing::{Segment, SegmentId};
+use quorate_evaluation::dealing::{Section, Segment, SegmentId};
 use quorate_types::ids::{Digest, PartyId, PartySet};
 use quorate_types::time::Timestamp;
 use serde::{Deserialize, Serialize};
@@ -45,18 +45,42 @@ pub(super) struct Spooling {
     pub proven_dealers: PartySet,
 }
 
-/// The content of a segment's file.
+/// The content of a segment's file. It is decoded with slices as its `Data`, so that loading copies nothing.
 #[derive(Serialize, Deserialize)]
-pub(crate) struct Record {
-    /// The extracted segment and its claimed dealers.
-    segment: Option<(PartySet, Arc<Segment>)>,
+pub(crate) struct Record<Data = Bytes> {
+    /// The claimed dealers, and the rows of each section of the extracted segment.
+    segment: Option<(PartySet, [Vec<Data>; 3])>,
     /// For each part, the corrections by dealer, and the receivers of this party's own.
-    parts: Vec<(BTreeMap<PartyId, Bytes>, PartySet)>,
+    parts: Vec<(BTreeMap<PartyId, Data>, PartySet)>,
     active_part_count: usize,
     proven_dealers: PartySet,
 }
 
 impl Record {
+    fn decode_file(file: SpoolFile) -> Option<Self> {
+        let data = file.decrypt_value()?;
+        let record: Record<&[u8]> = postcard::from_bytes(&data).ok()?;
+        let share_rows =
+            |rows: Vec<&[u8]>| rows.into_iter().map(|row| data.slice_ref(row)).collect();
+        let share_part = |(corrections, served): (BTreeMap<_, _>, _)| {
+            let corrections = corrections.into_iter();
+            (
+                corrections
+                    .map(|(dealer, slice)| (dealer, data.slice_ref(slice)))
+                    .collect(),
+                served,
+            )
+        };
+        Some(Self {
+            segment: record
+                .segment
+                .map(|(dealers, sections)| (dealers, sections.map(share_rows))),
+            parts: record.parts.into_iter().map(share_part).collect(),
+            active_part_count: record.active_part_count,
+            proven_dealers: record.proven_dealers,
+        })
+    }
+
     /// Returns whether the record has all that `entry` of the segment `id` counts on. A file is rewritten as the
     /// entry grows, so an authentic one can be outdated.
     fn covers_entry(&self, id: SegmentId, entry: &Entry, context: &JobContext) -> bool {
@@ -192,7 +216,10 @@ pub(super) fn store_entries(
             }
             FileState::Outdated if spool.make_room(now, key, deadline, size_bytes) => {
                 let record = Record {
-                    segment: entry.dealers.zip(entry.segment.clone()),
+                    segment: entry.dealers.zip(entry.segment.as_ref().map(|segment| {
+                        [&segment.elements, &segment.bits, &segment.zeros]
+                            .map(|section| section.rows.clone())
+                    })),
                     parts: entry
                         .parts
                         .iter()
@@ -250,7 +277,9 @@ pub(super) fn open_file(pool: &PoolState, context: &mut JobContext, file: SpoolF
     let is_reader =
         |(_, entry): &(_, &Entry)| entry.spooling.is_loading && entry.spooling.key == file.key;
     if let Some((&id, _)) = pool.entries.iter().find(is_reader) {
-        pool.spawn_task(context, move || PoolOutput::Loaded(id, file.decode_value()));
+        pool.spawn_task(context, move || {
+            PoolOutput::Loaded(id, Record::decode_file(file))
+        });
     }
 }
 
@@ -283,12 +312,20 @@ pub(super) fn finish_load(
             }
         }
     }
-    if let Some((dealers, segment)) = record.segment {
+    if let Some((dealers, sections)) = record.segment {
+        let [elements, bits, zeros] = sections.map(|rows| Section { rows });
         for part in &mut entry.parts {
             part.received_dealers = part.received_dealers | dealers;
             part.corrections.clear();
         }
-        (entry.is_extracted, entry.segment) = (true, Some(segment));
+        (entry.is_extracted, entry.segment) = (
+            true,
+            Some(Arc::new(Segment {
+                elements,
+                bits,
+                zeros,
+            })),
+        );
     } else if entry.dealers.is_none() {
         entry.active_part_count = entry.active_part_count.max(record.active_part_count);
     }
