@@ -340,6 +340,17 @@ impl Registers {
         decisions.take_while(move |(key, _)| key.group == group)
     }
 
+    /// Iterates over the decisions of `group` whose indices have this `kind`.
+    pub fn iter_kind<'a>(
+        &'a self,
+        group: &'a [u8],
+        kind: u8,
+    ) -> impl Iterator<Item = (&'a RegisterKey, &'a Bytes)> {
+        let decisions =
+            (self.log).iter_decisions(RegisterKey::new(group, RegisterIndex::from_kind(kind)));
+        decisions.take_while(move |(key, _)| key.group == group && key.index.kind == kind)
+    }
+
     /// Iterates over the undecided registers of `group`, each with the value of its last `Probable` event
     /// and whether that was accepted.
     pub fn iter_pending<'a>(

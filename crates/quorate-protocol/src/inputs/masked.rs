@@ -192,11 +192,7 @@ impl InputStore for MaskedInputs {
         content: &mut Content,
         ranks: &BlobRanks,
     ) {
-        // The ranks take a pass over all inputs.
-        let no_ranks = &BTreeMap::new();
-        let has_work = content.iter_missing_blobs().any(|blob| !blob.is_lost);
-        self.pieces
-            .find_missing_shares(context, content, if has_work { ranks } else { &no_ranks });
+        self.pieces.find_missing_shares(context, content, ranks);
     }
 
     fn expedite_repair(&mut self, now: Timestamp, content: &Content) {

@@ -136,7 +136,8 @@ impl RepairOrder {
             // Only a missing item can be repaired or lost, so a complete party examines no job.
             let has_missing_items = resources.content.iter_missing_blobs().next().is_some()
                 || (resources.inputs.get_reshared())
-                    .is_some_and(ResharedInputs::has_unmoved_inputs);
+                    .is_some_and(ResharedInputs::has_unmoved_inputs)
+                || resources.reductions.iter_invalid_inputs().next().is_some();
             resources.query_failures(context);
             if std::mem::replace(&mut self.had_missing_items, has_missing_items)
                 || has_missing_items

@@ -1,5 +1,8 @@
 //! The components that runs and client requests act on.
 
+use std::collections::BTreeSet;
+
+use itertools::Itertools;
 use quorate_api::job_id::JobId;
 use quorate_api::names::get_bank_names;
 use quorate_api::plan::{BundleId, InputRecord};
@@ -104,7 +107,6 @@ impl Resources {
     pub(crate) fn is_input_lost(&self, bundle: &BundleId) -> bool {
         (bundle.iter_content()).any(|id| self.content.is_lost(id.digest))
             || self.inputs.is_lost(&self.content, bundle.header.digest)
-            || self.reductions.is_input_invalid(bundle.header.digest)
     }
 
     /// Discards the peers' denials of `bundle`, which may precede its upload to them.
@@ -113,9 +115,18 @@ impl Resources {
         self.inputs.restart_loss_proof(bundle.header.digest);
     }
 
-    /// Returns the banks whose saved inputs to an unended `job` are proven to be gone.
+    /// Returns the banks whose saved inputs to an unended `job` are proven to be gone or unusable.
     pub(crate) fn find_lost_banks(&self, job: &Job) -> BankSet {
-        self.find_banks(job, |bundle| self.is_input_lost(bundle))
+        let invalid_inputs = BTreeSet::from_iter(self.reductions.iter_invalid_inputs());
+        // A plan reads one sharing of a sum, so the inputs cannot replace that.
+        let mut sums = (job.get_plan().into_iter())
+            .flat_map(|plan| self.reductions.iter_awaited_sums(plan.digest));
+        let has_lost_sum = sums.any(|id| self.inputs.is_lost(&self.content, id));
+        self.find_banks(job, |bundle| {
+            has_lost_sum
+                || self.is_input_lost(bundle)
+                || invalid_inputs.contains(&bundle.header.digest)
+        })
     }
 
     /// Returns the banks whose saved inputs to an unended `job` this party lacks, and can get only
@@ -155,7 +166,7 @@ impl Resources {
             "cannot move to the current parties without their `quorate roster approve`",
         )
         .or_else(|| describe_inputs(
-            &|header| self.reductions.is_input_invalid(header),
+            &|header| self.reductions.iter_invalid_inputs().contains(&header),
             "are unusable: their clients have given wrong seeds to so many parties that no quorum has them all",
         ))
     }

@@ -5,6 +5,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use quorate_api::coded_input::Alterations;
+use quorate_component::storage::BlobName;
 use quorate_math::{BlockLayout, SharingParameters};
 use quorate_protocol::message::{DirectoryMessage, Message};
 use quorate_protocol::{ExchangeMessage, ReductionMessage};
@@ -173,6 +174,35 @@ fn a_bare_quorum_repairs_the_pieces_that_only_its_other_members_have() -> TestRe
         }
         finish_with_result(simulation)
     })
+}
+
+/// A recomputation of the result would need that share.
+#[test]
+fn a_party_with_a_lost_disk_repairs_its_share_of_a_dealt_sum() -> TestResult {
+    let parameters =
+        SharingParameters::new(4, 1).and_then(SharingParameters::with_dealt_randomness);
+    let mut simulation = start_cluster(
+        ClusterConfig::new(parameters.expect("the parameters are allowed")),
+        1,
+    )?;
+    simulation.start_job(JobScript {
+        has_coded_inputs: true,
+        ..JobScript::new("job", SHAPE, BankSet::with_all(4).iter())
+    });
+    simulation.run_until("the result arrives", TIMEOUT, |simulation| {
+        simulation.count_results() > 0
+    })?;
+    simulation.run_for(Duration::from_secs(10));
+    let count_blobs = |simulation: &Simulation| {
+        simulation.count_stored_blobs(|name| matches!(name, BlobName::Content(_)))
+    };
+    let blob_count = count_blobs(&simulation);
+    let fault = simulation.start_fault(FaultKind::LostDisk, select_parties([0]));
+    simulation.end_fault(fault);
+    simulation.run_until("the party has all blobs", TIMEOUT, |simulation| {
+        count_blobs(simulation) == blob_count
+    })?;
+    simulation.finish_run().map(drop)
 }
 
 #[test]

@@ -1,9 +1,11 @@
 //! With dealt randomness, the parties reshare a sum among themselves, from degree 2t to degree t.
 //!
 //! Each choice of dealers gives other polynomials, so a register of the job decides one sharing. A party gives it a
-//! receipt once its own share is on disk. The share is then read and repaired like that of a reshared input.
+//! receipt once its own share is on disk. Until the job is archived, every party then needs its share, and reads
+//! and repairs it like that of a reshared input.
 
 use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -12,14 +14,15 @@ use quorate_api::pairwise_keys::PairwiseKeys;
 use quorate_component::peers::timeouts::{BLOB_WRITE_RETRY_DELAY, PULL_INTERVAL};
 use quorate_component::storage::{StoredState, WriteId};
 use quorate_math::Field;
-use quorate_transfer::content::Urgency;
+use quorate_transfer::content::{BlobKind, Need, NeedSet, Urgency};
 use quorate_types::ids::{Digest, PartyId, PartySet, encode_value};
 use quorate_types::time::Timestamp;
 use rand::CryptoRng;
+use serde::{Deserialize, Serialize};
 
 use super::{ReductionMessage, Reductions, SumSource, find_old_share};
 use crate::context::Context;
-use crate::directory::{Directory, JobRegister, JobRegisters};
+use crate::directory::{Directory, Job, JobRegister, JobRegisters};
 use crate::inputs::reshared::{Replacement, ShareFiles};
 use crate::inputs::share_repair::RepairOutput;
 use crate::inputs::{InputOutput, InputRequest, PartDescriptor, PartId, Sources};
@@ -42,8 +45,24 @@ pub(crate) struct DealtSums {
     last_blobs: BTreeMap<Digest, Option<Digest>>,
     /// The sums whose shares this party has failed to store, and when it asks the dealers again.
     paused_sums: BTreeMap<Digest, Timestamp>,
-    decided_sums: BTreeMap<Digest, (JobId, Replacement)>,
+    decided_sums: BTreeMap<Digest, DecidedSum>,
     next_scan_at: Timestamp,
+}
+
+/// The value of a register.
+#[derive(Serialize, Deserialize)]
+struct Decision {
+    /// A later roster epoch inherits the register, but neither has nor needs the sharing.
+    epoch: Digest,
+    id: Digest,
+    replacement: Replacement,
+}
+
+struct DecidedSum {
+    job: JobId,
+    replacement: Replacement,
+    /// The blob with this party's share.
+    needs: NeedSet,
 }
 
 fn to_part(id: Digest) -> PartId {
@@ -163,11 +182,13 @@ impl DealtSums {
             InputOutput::ShareRepair(repair @ RepairOutput::Correction(part, _))
                 if self.is_decided(part.header) =>
             {
-                let (job, replacement) = self.decided_sums[&part.header].clone();
+                let DecidedSum {
+                    job, replacement, ..
+                } = &self.decided_sums[&part.header];
                 (
                     part,
-                    job,
-                    replacement,
+                    job.clone(),
+                    *replacement,
                     sources
                         .store
                         .get_own_shares()?
@@ -209,30 +230,50 @@ impl DealtSums {
         }
     }
 
-    /// Starts to serve the sum `id`, if the register of `job` has decided its sharing.
-    fn apply_decision(
+    /// Starts to serve the sums whose sharings the registers of `job` have decided.
+    fn apply_decisions(
         &mut self,
         context: &mut Context,
         (sources, directory): (&mut Sources, &Directory),
-        id: Digest,
         job: &JobId,
     ) {
-        if !self.is_decided(id)
-            && let Some(value) = directory
-                .get_registers()
-                .get_decision(&job.to_register_key(build_register(id)))
-            && let Ok((decided_id, replacement)) = postcard::from_bytes::<(Digest, _)>(value)
-            && decided_id == id
-        {
-            self.decided_sums.insert(id, (job.clone(), replacement));
-            self.update_part(context, sources, id);
+        let kind = build_register(Digest::default()).to_index().kind;
+        for (key, value) in directory.get_registers().iter_kind(&job.to_group(), kind) {
+            if let Ok(Decision {
+                epoch,
+                id,
+                replacement,
+            }) = postcard::from_bytes(value)
+                && (epoch, key.index)
+                    == (self.keys.roster.get_epoch(), build_register(id).to_index())
+                && let Entry::Vacant(entry) = self.decided_sums.entry(id)
+            {
+                entry.insert(DecidedSum {
+                    job: job.clone(),
+                    replacement,
+                    needs: NeedSet::default(),
+                });
+                self.update_part(context, sources, id);
+            }
         }
     }
 
-    /// Tells the store which blob has the share of the sum `id`, if that is decided.
-    fn update_part(&self, context: &mut Context, sources: &mut Sources, id: Digest) -> Option<()> {
-        let (_, replacement) = self.decided_sums.get(&id)?;
+    /// Tells the stores which blob has the share of the sum `id`, if that is decided.
+    fn update_part(
+        &mut self,
+        context: &mut Context,
+        sources: &mut Sources,
+        id: Digest,
+    ) -> Option<()> {
+        let DecidedSum {
+            replacement, needs, ..
+        } = self.decided_sums.get_mut(&id)?;
         let part = replacement.to_part(self.files.get_blob((to_part(id), replacement.id)));
+        let need = Need::from_digest(BlobKind::Share, part.correction?);
+        needs.add_needs(context.now, sources.content, [need]);
+        needs.retain_needs(context, sources.content, |blob| {
+            Some(blob) == part.correction
+        });
         sources
             .store
             .get_own_shares()?
@@ -240,29 +281,27 @@ impl DealtSums {
         Some(())
     }
 
-    /// Serves the stored sums, and frees those of archived jobs and those that their registers have rejected.
-    fn scan_files(&mut self, context: &mut Context, sources: &mut Sources, directory: &Directory) {
-        for (part, job) in Vec::from_iter(
-            self.files
-                .iter_owners()
-                .map(|(part, job)| (part, job.clone())),
-        ) {
-            if has_job(directory, &job) {
-                self.apply_decision(context, (sources, directory), part.header, &job);
-            }
+    /// Finds the decided sums, and frees those of archived jobs and the shares that their registers have rejected.
+    fn scan_jobs(&mut self, context: &mut Context, sources: &mut Sources, directory: &Directory) {
+        let jobs = (directory.get_jobs().values()).filter(|job| {
+            job.instance.get_specification().has_coded_inputs && job.get_plan().is_some()
+        });
+        for job in jobs.map(Job::get_id).filter(|job| has_job(directory, job)) {
+            self.apply_decisions(context, (sources, directory), &job);
         }
         let is_kept = |job: &JobId| !directory.is_synced() || has_job(directory, job);
-        for (id, _) in self
+        for (id, sum) in self
             .decided_sums
-            .extract_if(.., |_, (job, _)| !is_kept(job))
+            .extract_if(.., |_, sum| !is_kept(&sum.job))
         {
+            sum.needs.release_needs(context, sources.content);
             sources.store.handle_released(context, sources.content, id);
         }
         self.files
             .update_retention(context, sources.content, |_, (part, id), job| {
                 is_kept(job)
                     && (self.decided_sums.get(&part.header))
-                        .is_none_or(|(_, replacement)| replacement.id == id)
+                        .is_none_or(|sum| sum.replacement.id == id)
             });
     }
 
@@ -308,7 +347,7 @@ impl Reductions {
         let dealt = self.dealt.as_mut()?;
         if context.now >= dealt.next_scan_at {
             dealt.next_scan_at = context.now + PULL_INTERVAL;
-            dealt.scan_files(context, sources, directory);
+            dealt.scan_jobs(context, sources, directory);
         }
         let is_failed =
             |blob: &Option<Digest>| blob.is_none_or(|blob| !sources.content.is_stored(blob));
@@ -329,7 +368,9 @@ impl Reductions {
             {
                 continue;
             }
-            dealt.apply_decision(context, (sources, directory), id, &job);
+            if !dealt.is_decided(id) {
+                dealt.apply_decisions(context, (sources, directory), &job);
+            }
             if dealt.is_decided(id) || !exchange.has_waiting_job() {
                 continue;
             }
@@ -339,7 +380,11 @@ impl Reductions {
             {
                 let (key, value) = (
                     job.to_register_key(build_register(id)),
-                    encode_value(&(id, replacement)),
+                    encode_value(&Decision {
+                        epoch: dealt.keys.roster.get_epoch(),
+                        id,
+                        replacement,
+                    }),
                 );
                 if let Err(error) =
                     directory

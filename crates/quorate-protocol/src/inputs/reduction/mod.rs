@@ -23,7 +23,7 @@ use quorate_component::peers::timeouts::{
 };
 use quorate_component::retry::Backoff;
 use quorate_component::storage::StoredState;
-use quorate_math::PrssKeys;
+use quorate_math::{PrssKeys, SharingParameters};
 use quorate_transfer::content::Urgency;
 use quorate_types::ids::{Digest, PartyId, PlanDigest};
 use quorate_types::time::Timestamp;
@@ -110,19 +110,29 @@ impl Reductions {
             .sum()
     }
 
-    /// Returns whether `header` is among the inputs with wrong seeds that leave fewer than 2t+1 parties a share of a
-    /// sum. At least one of those that say so has intact memory.
-    pub(crate) fn is_input_invalid(&self, header: Digest) -> bool {
-        let parameters = self.party.keys.parameters;
-        let min_count =
-            (parameters.party_count - 2 * parameters.threshold).max(parameters.threshold + 1);
+    /// Yields the inputs with wrong seeds that leave fewer than 2t+1 parties a share of a sum. At least one of the
+    /// parties that say so has intact memory.
+    pub(crate) fn iter_invalid_inputs(&self) -> impl Iterator<Item = &Digest> {
+        let SharingParameters {
+            party_count,
+            threshold,
+            ..
+        } = self.party.keys.parameters;
         (self
             .reductions
             .values()
             .map(|reduction| &reduction.exchange.invalid_headers))
-        .any(|reports| {
-            reports.len() >= min_count && reports.values().any(|headers| headers.contains(&header))
-        })
+        .filter(move |reports| reports.len() >= (party_count - 2 * threshold).max(threshold + 1))
+        .flat_map(|reports| reports.values().flatten())
+    }
+
+    /// Yields the IDs of the sums that `plan` waits for.
+    pub(crate) fn iter_awaited_sums(&self, plan: PlanDigest) -> impl Iterator<Item = Digest> {
+        let waiters = self
+            .waiters
+            .values()
+            .filter(move |waiter| waiter.request.consumer == Consumer::Engine(plan));
+        waiters.flat_map(|waiter| waiter.ids.iter().map(|&(id, _)| id))
     }
 
     fn insert_reduction(

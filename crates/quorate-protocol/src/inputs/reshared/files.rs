@@ -109,10 +109,8 @@ impl<Owner: Serialize + DeserializeOwned> ShareFiles<Owner> {
         self.unwritten_records.len()
     }
 
-    pub(crate) fn iter_owners(&self) -> impl Iterator<Item = (PartId, &Owner)> {
-        self.files
-            .iter()
-            .map(|(&(part, _), file)| (part, &file.owner))
+    pub(crate) fn iter_parts(&self) -> impl Iterator<Item = PartId> {
+        self.files.keys().map(|&(part, _)| part)
     }
 
     /// Yields the sharings of `part` whose blob and record are durable.

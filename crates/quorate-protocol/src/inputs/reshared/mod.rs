@@ -237,7 +237,7 @@ impl ResharedInputs {
 
     /// Ends the registers with receipts for inputs that no job needs any longer.
     fn end_unused_registers(&self, registers: &mut Registers) {
-        for (part, ()) in self.files.iter_owners() {
+        for part in self.files.iter_parts() {
             if !self.replacements.contains_key(&part.header)
                 && self.queue.get_state(part.header).is_none()
                 && let Err(key) = read_replacement(registers, part)
