@@ -19,7 +19,6 @@ use quorate_protocol::message::Message;
 use quorate_transfer::transfer::Assembly;
 use quorate_types::ids::{ClientId, Digest, PartyId, PartySet, PlanDigest};
 use quorate_types::roster::Roster;
-use quorate_types::time::Timestamp;
 
 use crate::channel::{find_machines, find_party};
 use crate::config::PlantedBug;
@@ -224,7 +223,7 @@ impl Simulation {
         let key = (parties.iter().next(), range.id.header, range.size_bytes);
         let assembly =
             (self.observer.uploads.entry(key)).or_insert_with(|| Assembly::new(range.size_bytes));
-        assembly.insert_range(Timestamp::default(), range.offset, range.data.clone());
+        assembly.insert_range(range.offset, range.data.clone());
         let payload = assembly.take_payload();
         if let Some(BundleData { header, part_lists }) =
             &payload.as_ref().and_then(BundleData::from_payload)

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use quorate_types::identity::Signature;
-use quorate_types::ids::{BankId, Digest, PartyId, PartySet};
+use quorate_types::ids::{BankId, Digest, PartyId};
 use serde::{Deserialize, Serialize};
 
 use crate::client_frame::deserialize_blob;
@@ -25,50 +25,50 @@ pub struct TransferId {
     pub attempt: u32,
 }
 
-impl TransferId {
-    /// The `header` of a transfer that only measures the bank's link. A query for it from the bank's client
-    /// makes the bank's party send [`PROBE_PADDING`].
-    pub const PROBE_HEADER: Digest = Digest([0xff; 32]);
-
-    /// Returns whether the transfer has no bundle.
-    pub fn is_probe(&self) -> bool {
-        self.header == Self::PROBE_HEADER
-    }
+/// What the receiver of a range is to do.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Purpose {
+    /// To store its own copy.
+    #[default]
+    Store,
+    /// To split an upload, and to give each party its copy.
+    Forward,
+    /// Only to answer, which measures the sender's link.
+    Measure,
+    /// To stop working on the transfer for this sender.
+    Withdraw,
 }
 
-/// What a party measures its link with, while a client still prepares the first bundle.
-pub static PROBE_PADDING: [u8; 128 << 10] = [0; _];
-
-/// A range of an encoded [`super::BundleData`]. Without `data`, it only asks for a [`TransferStatus`].
+/// A range of an encoded [`super::BundleData`]. Without `data`, it announces the transfer and asks for its status.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct TransferRange {
     /// The transfer.
     pub id: TransferId,
+    /// What the receiver is to do.
+    pub purpose: Purpose,
     /// The size of the whole encoding.
     pub size_bytes: u64,
     /// The start of `data`. The sender has sent everything before it.
     pub offset: u64,
-    /// How often the sender has followed [`TransferStatus::misaligned_generation`].
-    pub generation: u32,
-    /// The parties to which the receiver forwards the bundle.
-    pub targets: PartySet,
-    /// Whether the sender waits for [`TransferStatus::is_admitted`] before it sends data.
-    pub awaits_admission: bool,
+    /// Counts the sender's ranges from 1.
+    pub sequence: u64,
+    /// Whether further uploads wait behind this one, so that its copies can wait for their grants.
+    pub has_successors: bool,
     /// The bytes.
     #[serde(deserialize_with = "deserialize_blob")]
     pub data: Bytes,
 }
 
 impl TransferRange {
-    /// Returns a request for the status of a transfer of which nothing has been sent.
+    /// Returns the announcement of a copy of which nothing has been sent.
     pub fn new_query(id: TransferId, size_bytes: u64) -> Self {
         Self {
             id,
+            purpose: Purpose::Store,
             size_bytes,
             offset: 0,
-            generation: 0,
-            targets: PartySet::default(),
-            awaits_admission: false,
+            sequence: 0,
+            has_successors: false,
             data: Bytes::new(),
         }
     }
@@ -94,40 +94,39 @@ pub struct SignedRefusal {
 /// What the receiver of a transfer reports to its sender.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct TransferStatus {
+    /// The purpose of the ranges that the sizes refer to.
+    pub purpose: Purpose,
+    /// The [`TransferRange::sequence`] that this answers, or 0.
+    pub sequence: u64,
     /// The size of the prefix that has arrived.
     pub received_bytes: u64,
-    /// The generation of a range that followed a gap or was not needed. Its sender continues at
-    /// `received_bytes`.
-    pub misaligned_generation: Option<u32>,
-    /// How fast the ranges arrived.
-    pub rate: RateSample,
-    /// Whether the receiver has reserved memory for the transfer.
-    pub is_admitted: bool,
-    /// Whether the receiver reaches a quorum and has bandwidth for this bank's bundles.
-    pub can_forward: bool,
-    /// Whether the receiver's own bank fills its slow link. Copies would delay that bank's confirmations.
-    pub is_link_saturated: bool,
-    /// Whether the receiver has found that it would forward slowly. Another forwarder is then better.
+    /// The size of the prefix that the sender may send.
+    pub granted_bytes: u64,
+    /// Whether that range followed a gap or was dropped. Its sender continues at `received_bytes`.
+    pub is_misaligned: bool,
+    /// Whether the receiver has measured its own uplink as slow.
     pub is_uplink_slow: bool,
-    /// How much of the bundle has left the receiver, on the scale of `received_bytes`.
-    pub forwarded_bytes: u64,
-    /// What the receiver must send over a slow link before it starts to forward the bundle.
-    pub queued_bytes: u64,
-    /// Grows while any transfer of the same bank makes progress at the receiver. For a bank without a
-    /// party, it counts what the receiver has taken from all other banks and forwarded for them.
-    pub activity_bytes: u64,
-    /// Outcomes of the receiver and of its targets.
+    /// The state of an upload at its gateway or relay.
+    pub forwarding: Option<ForwardingStatus>,
+    /// Outcomes of the receiver and of the parties that it forwards to.
     pub outcomes: Vec<(PartyId, StorageOutcome)>,
 }
 
-/// The bytes that followed a first range, and the time that they took. The receiver measures both, so
-/// they depend neither on the latency nor on the sender's socket buffers.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct RateSample {
-    /// The size of the later ranges.
-    pub size_bytes: u64,
-    /// The time from the first range to the last.
-    pub duration: Duration,
+/// The state of an upload at its gateway or relay.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct ForwardingStatus {
+    /// False if the party reaches no quorum, or if its link is slow and those of most others are not.
+    pub can_forward: bool,
+    /// Whether the copies for a quorum have left, or will without a wait. A proposal then arrives about when they do.
+    pub is_leaving: bool,
+    /// Whether the party has stopped, because the outcomes decide the attempt.
+    pub is_ended: bool,
+    /// How much of the upload has left the party, on the scale of [`TransferStatus::received_bytes`].
+    pub forwarded_bytes: u64,
+    /// Grows with the party's other transfers, while this one waits for them.
+    pub activity_bytes: u64,
+    /// The time until the next report.
+    pub report_interval: Duration,
 }
 
 /// A transfer message between parties.

@@ -1,23 +1,25 @@
-//! Moves a bank's bundle to the parties, in resumable ranges.
+//! Moves a bank's bundle to the parties, in resumable ranges that their receivers grant.
 //!
-//! A [`Sender`] gives each party its own copy over a fast link, and one copy to a *forwarder* over a
-//! slow one. Clients and parties both use it. A party's receiver assembles the ranges, forwards
-//! the bundle if it is asked to, and returns the storage receipts the way the bundle came. Receipts
-//! are signed, so a faulty forwarder can only cost time. `docs/jobs.md` describes the whole path.
+//! A client hands its *upload* to one *gateway*, which splits it into a *copy* for each party. A gateway on a slow
+//! link passes the upload of its own bank to a *relay*, which takes over that role. Clients and parties all send with a
+//! [`Sender`]. Receipts are signed, so a faulty gateway or relay can only cost time. `docs/uploads.md` has the rules.
 
 mod bundle_data;
+mod link;
 mod message;
 mod outgoing;
 mod packing;
-mod route;
+mod rank;
 mod sender;
-mod share_order;
+mod stream;
+pub mod timeouts;
 
 pub use self::bundle_data::BundleData;
+pub use self::link::{PROBE_BYTES, Peers};
 pub use self::message::{
-    Message, PROBE_PADDING, RateSample, SignedRefusal, StorageOutcome, TransferId, TransferRange,
+    ForwardingStatus, Message, Purpose, SignedRefusal, StorageOutcome, TransferId, TransferRange,
     TransferStatus,
 };
-pub use self::route::{IDLE_TIMEOUT as ROUTE_LIFETIME, Strategy};
+pub use self::outgoing::Payloads;
+pub use self::rank::Rank;
 pub use self::sender::{Output, Sender};
-pub use self::share_order::compute_confirmation_timeout;

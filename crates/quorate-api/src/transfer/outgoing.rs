@@ -1,399 +1,186 @@
-//! What a sender has sent of one bundle, and what each receiver has confirmed.
-//!
-//! No timer repeats data, because a slow link would then carry it twice. A timer only queues an empty
-//! range behind the data, from which the receiver can tell whether anything was lost.
+//! One bundle at its sender.
 
-use std::time::Duration;
+use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use quorate_types::ids::{PartyId, PartySet};
 use quorate_types::time::Timestamp;
 
-use super::message::{StorageOutcome, TransferId, TransferRange, TransferStatus};
-use super::share_order::Selection;
+use super::message::{ForwardingStatus, StorageOutcome, TransferId};
+use super::stream::Stream;
 
-const MIN_QUERY_INTERVAL: Duration = Duration::from_secs(1);
-const MAX_QUERY_INTERVAL: Duration = Duration::from_secs(4);
-/// How long the second copy of a bundle at a silent forwarder yields to the first copies of others.
-const DEFERRAL_DURATION: Duration = Duration::from_secs(3);
-
-/// Whether a receiver has memory for its copy.
-#[derive(Clone, Copy, Default, PartialEq, Eq)]
-enum Admission {
-    /// Data is sent without a round trip for the answer.
-    #[default]
-    Assumed,
-    /// Only queries are sent.
-    Awaited,
-    Granted,
+/// What a [`super::Sender`] has of a bundle, and so how it may send it.
+#[derive(Clone)]
+pub enum Payloads {
+    /// An upload that only this gateway gets.
+    Upload(PartyId, Bytes),
+    /// One copy for all parties or one for each, and the upload that a relay may get in their place.
+    Copies(Vec<Bytes>, Option<Bytes>),
 }
 
-/// The state of the copy for one receiver.
-#[derive(Clone, Default)]
-struct CopyState {
-    sent_bytes: u64,
-    confirmed_bytes: u64,
-    generation: u32,
-    admission: Admission,
-    targets: PartySet,
-    /// When the first range with data was queued, after any cancellation.
-    started_at: Timestamp,
-    /// Set by a range with data, and cleared by a cancellation.
-    is_started: bool,
-    /// When the copy was last confirmed to grow, or got its targets.
-    changed_at: Timestamp,
-    query_at: Timestamp,
-    query_interval: Duration,
+/// The party that forwards an upload now.
+pub(super) struct Delegation {
+    pub party: PartyId,
+    pub status: ForwardingStatus,
+    /// When its last report showed progress.
+    pub progressed_at: Timestamp,
 }
 
-/// One bundle at its sender.
 pub(super) struct Outgoing {
-    id: TransferId,
-    /// The party that the bank runs, whose copy does not cross the bank's link.
-    pub own_party: Option<PartyId>,
-    /// One for all receivers, or one for each party.
-    payloads: Vec<Bytes>,
-    receivers: PartySet,
-    required_count: usize,
-    /// Indexed by party.
-    copies: Vec<CopyState>,
-    storing_parties: PartySet,
-    refusing_parties: PartySet,
-    finished_at: Option<Timestamp>,
-    /// The number of transfers that the sender had started before this one.
-    sequence_number: u64,
-    /// Set once a silent forwarder has kept its copy. Until this time, later transfers go first.
-    deferred_until: Option<Timestamp>,
-    pub selection: Selection,
-    /// Whether [`super::Sender::take_outcome_queries`] has asked the receivers.
-    pub is_queried: bool,
+    pub id: TransferId,
+    /// What a gateway or relay gets.
+    pub upload: Option<Bytes>,
+    /// One for all parties or one for each. Without any, the upload stays with its gateway.
+    pub copies: Vec<Bytes>,
+    /// The receivers that have no outcome.
+    pub pending_parties: PartySet,
+    /// How many further receipts save the bundle.
+    pub missing_count: usize,
+    pub has_refusal: bool,
+    pub copy_streams: BTreeMap<PartyId, Stream>,
+    /// The keys of `copy_streams`, and those of them with granted bytes to send.
+    pub opened_parties: PartySet,
+    pub sendable_parties: PartySet,
+    /// Whether the copies leave from this sender.
+    pub is_direct: bool,
+    /// Whether they may leave without grants, if their receivers have little else to wait for.
+    pub is_prompt: bool,
+    pub upload_streams: BTreeMap<PartyId, Stream>,
+    pub delegation: Option<Delegation>,
+    /// How many relays have failed.
+    pub failure_count: u32,
+    /// Until this time later uploads go first, because a relay that is only frozen completes this one.
+    pub deferred_until: Timestamp,
+    /// When the outcomes decided the attempt.
+    pub ended_at: Option<Timestamp>,
+    pub is_leaving: bool,
 }
 
 impl Outgoing {
     pub(super) fn new(
+        now: Timestamp,
         id: TransferId,
-        own_party: Option<PartyId>,
-        payloads: Vec<Bytes>,
-        receivers: PartySet,
-        required_count: usize,
-        sequence_number: u64,
+        payloads: Payloads,
+        (receivers, required_count): (PartySet, usize),
+        is_prompt: bool,
     ) -> Self {
-        let copy_count = (receivers.iter().last()).map_or(0, |party| party.to_index() + 1);
-        Self {
+        let (upload, copies, gateway) = match payloads {
+            Payloads::Upload(gateway, upload) => (Some(upload), Vec::new(), Some(gateway)),
+            Payloads::Copies(copies, upload) => (upload, copies, None),
+        };
+        let mut transfer = Self {
             id,
-            own_party,
-            payloads,
-            receivers,
-            required_count,
-            copies: vec![CopyState::default(); copy_count],
-            storing_parties: PartySet::default(),
-            refusing_parties: PartySet::default(),
-            finished_at: None,
-            sequence_number,
-            deferred_until: None,
-            selection: Selection::default(),
-            is_queried: false,
+            upload,
+            copies,
+            pending_parties: receivers,
+            missing_count: required_count,
+            has_refusal: false,
+            copy_streams: BTreeMap::new(),
+            opened_parties: PartySet::default(),
+            sendable_parties: PartySet::default(),
+            is_direct: false,
+            is_prompt,
+            upload_streams: BTreeMap::new(),
+            delegation: None,
+            failure_count: 0,
+            deferred_until: Timestamp::default(),
+            ended_at: None,
+            is_leaving: false,
+        };
+        if let Some(party) = gateway {
+            transfer.delegate_upload(now, party, 0);
         }
+        transfer
     }
 
-    pub(super) fn get_id(&self) -> &TransferId {
-        &self.id
+    /// Makes `party` forward the upload. A new stream sends `unscheduled_bytes` without a grant.
+    pub(super) fn delegate_upload(
+        &mut self,
+        now: Timestamp,
+        party: PartyId,
+        unscheduled_bytes: u64,
+    ) {
+        let upload = self.upload.clone().unwrap_or_default();
+        let open_stream = || Stream::new(now, upload, super::Purpose::Forward, unscheduled_bytes);
+        self.upload_streams.entry(party).or_insert_with(open_stream);
+        self.delegation = Some(Delegation {
+            party,
+            status: ForwardingStatus {
+                can_forward: true,
+                ..ForwardingStatus::default()
+            },
+            progressed_at: now,
+        });
     }
 
-    pub(super) fn get_receivers(&self) -> PartySet {
-        self.receivers
+    /// Returns the stream to the party that forwards the upload.
+    pub(super) fn get_upload_stream(&self) -> Option<(PartyId, &Stream)> {
+        let party = self.delegation.as_ref()?.party;
+        Some((party, self.upload_streams.get(&party)?))
     }
 
-    /// Returns the receivers that have no outcome.
-    pub(super) fn get_pending_receivers(&self) -> PartySet {
-        self.receivers - self.storing_parties - self.refusing_parties
+    pub(super) fn get_copy(&self, party: PartyId) -> &Bytes {
+        &self.copies[party.to_index() % self.copies.len()]
     }
 
-    pub(super) fn get_required_count(&self) -> usize {
-        self.required_count
-    }
-
-    pub(super) fn get_receipt_count(&self) -> usize {
-        (self.storing_parties & self.receivers).len()
-    }
-
-    pub(super) fn count_missing_receipts(&self) -> usize {
-        (self.required_count).saturating_sub(self.storing_parties.len())
-    }
-
-    /// Returns whether `parties` can complete the required receipts.
-    pub(super) fn can_finish_with(&self, parties: PartySet) -> bool {
-        (self.storing_parties | (self.get_pending_receivers() & parties)).len()
-            >= self.required_count
-    }
-
-    /// Returns when the required receipts had arrived, or could no longer arrive.
-    pub(super) fn get_finish_time(&self) -> Option<Timestamp> {
-        self.finished_at
-    }
-
-    pub(super) fn is_finished(&self) -> bool {
-        self.finished_at.is_some()
-    }
-
-    /// Returns whether the transfer lacks receipts, and one of `reachable_parties` without an outcome lacks bytes.
-    pub(super) fn needs_link(&self, reachable_parties: PartySet) -> bool {
-        let lacks_bytes = |party| self.get_missing_bytes(party) > 0;
-        !self.is_finished()
-            && (self.get_pending_receivers() & reachable_parties)
-                .iter()
-                .any(lacks_bytes)
-    }
-
-    /// Returns whether any one copy serves every party.
-    pub(super) fn is_shared(&self) -> bool {
-        self.payloads.len() == 1
-    }
-
-    /// Returns the number of different copies.
-    pub(super) fn get_payload_count(&self) -> usize {
-        self.payloads.len()
-    }
-
-    /// Returns the size of the largest copy.
-    pub(super) fn get_size_bytes(&self) -> u64 {
-        self.payloads.iter().map(Bytes::len).max().unwrap_or(0) as u64
-    }
-
-    /// Returns the size of the copies for all receivers.
     pub(super) fn get_total_bytes(&self) -> u64 {
-        let payloads = self.receivers.iter().map(|party| self.get_payload(party));
-        payloads.map(|payload| payload.len() as u64).sum()
+        self.copies.iter().map(|copy| copy.len() as u64).sum()
     }
 
-    pub(super) fn get_confirmed_bytes(&self, party: PartyId) -> u64 {
-        (self.copies.get(party.to_index())).map_or(0, |copy| copy.confirmed_bytes)
-    }
-
-    /// Returns the bytes of its copy that the receiver `party` has not confirmed.
+    /// Returns the bytes of its copy that `party` has not confirmed.
     pub(super) fn get_missing_bytes(&self, party: PartyId) -> u64 {
-        self.get_payload(party).len() as u64 - self.get_confirmed_bytes(party)
+        let stream = self.copy_streams.get(&party);
+        self.get_copy(party).len() as u64 - stream.map_or(0, |stream| stream.confirmed_bytes)
     }
 
-    /// Returns whether the copy for `party` has about the largest size.
-    fn has_large_copy(&self, party: PartyId) -> bool {
-        self.get_payload(party).len() as u64 > self.get_size_bytes() / 2
-    }
-
-    /// Returns the large copies that have crossed the link.
-    fn iter_complete_copies(&self) -> impl Iterator<Item = &CopyState> {
-        ((self.receivers - PartySet::from_iter(self.own_party)).iter())
-            .filter(|&party| self.get_missing_bytes(party) == 0 && self.has_large_copy(party))
-            .map(|party| &self.copies[party.to_index()])
-    }
-
-    /// Returns the first time after `start_time` at which a large copy had crossed the link.
-    pub(super) fn find_first_completion(&self, start_time: Timestamp) -> Option<Timestamp> {
-        self.iter_complete_copies()
-            .map(|copy| copy.changed_at)
-            .filter(|&time| time > start_time)
-            .min()
-    }
-
-    /// Returns the shortest time that a large copy took to cross the link.
-    pub(super) fn find_shortest_copy_duration(&self) -> Option<Duration> {
-        self.iter_complete_copies()
-            .map(|copy| copy.changed_at - copy.started_at)
-            .min()
-    }
-
-    pub(super) fn get_unconfirmed_bytes(&self, party: PartyId) -> u64 {
-        let copy = self.copies.get(party.to_index());
-        copy.map_or(0, |copy| copy.sent_bytes - copy.confirmed_bytes)
-    }
-
-    /// Returns when the copy for `party` started, if it has unconfirmed bytes.
-    pub(super) fn get_backlog_start(&self, party: PartyId) -> Option<Timestamp> {
-        (self.get_unconfirmed_bytes(party) > 0).then(|| self.copies[party.to_index()].started_at)
+    /// Returns the fewest bytes that can complete the quorum as copies.
+    pub(super) fn count_needed_bytes(&self) -> u64 {
+        let parties = self.pending_parties.iter();
+        let mut sizes = Vec::from_iter(parties.map(|party| self.get_missing_bytes(party)));
+        sizes.sort_unstable();
+        sizes.iter().take(self.missing_count).sum()
     }
 
     /// Returns the confirmed fraction of what has to cross the sender's link.
     pub(super) fn get_progress(&self) -> f64 {
-        let sizes = self.copies.iter().map(|copy| copy.confirmed_bytes);
-        match self.is_shared() {
-            true => sizes.max().unwrap_or(0) as f64 / self.get_size_bytes().max(1) as f64,
-            false => sizes.sum::<u64>() as f64 / self.get_total_bytes().max(1) as f64,
+        if self.missing_count == 0 {
+            return 1.0;
         }
-    }
-
-    pub(super) fn get_last_change_time(&self) -> Timestamp {
-        let times = self.copies.iter().map(|copy| copy.changed_at);
-        times.max().unwrap_or_default()
-    }
-
-    /// Returns since when `party` has had both the whole bundle and targets for it.
-    pub(super) fn get_forwarding_start(&self, party: PartyId) -> Option<Timestamp> {
-        let copy = self.copies.get(party.to_index())?;
-        let is_complete = copy.confirmed_bytes == self.get_payload(party).len() as u64;
-        (is_complete && !copy.targets.is_empty()).then_some(copy.changed_at)
-    }
-
-    /// Returns whether `party` has targets, and every range for it is queued or has arrived.
-    pub(super) fn is_delegated_to(&self, party: PartyId) -> bool {
-        self.copies.get(party.to_index()).is_some_and(|copy| {
-            !copy.targets.is_empty() && copy.sent_bytes == self.get_payload(party).len() as u64
-        })
-    }
-
-    /// Lets later transfers go first, because a forwarder that is only frozen completes this one.
-    pub(super) fn defer_transfer(&mut self, now: Timestamp) {
-        self.deferred_until.get_or_insert(now + DEFERRAL_DURATION);
-    }
-
-    pub(super) fn was_deferred(&self) -> bool {
-        self.deferred_until.is_some()
-    }
-
-    /// Returns the key by which the transfers share a link.
-    pub(super) fn get_sort_key(&self, now: Timestamp) -> (bool, u64) {
-        (Some(now) < self.deferred_until, self.sequence_number)
-    }
-
-    /// Asks the receiver `party` to forward the bundle to the receivers that have no outcome.
-    pub(super) fn request_forwarding(&mut self, now: Timestamp, party: PartyId) {
-        let targets = self.get_pending_receivers().without_party(party);
-        let copy = &mut self.copies[party.to_index()];
-        if copy.targets.is_empty() && !targets.is_empty() {
-            (copy.targets, copy.changed_at, copy.query_at) = (targets, now, now);
+        if !self.is_direct {
+            let sizes = self.upload_streams.values();
+            let confirmed_bytes = sizes.map(|stream| stream.confirmed_bytes).max();
+            let size_bytes = self.upload.as_ref().map_or(1, Bytes::len);
+            return confirmed_bytes.unwrap_or(0) as f64 / size_bytes as f64;
         }
+        let parties = self.pending_parties.iter();
+        let missing_bytes: u64 = parties.map(|party| self.get_missing_bytes(party)).sum();
+        let copy_count = self.opened_parties.len().max(self.pending_parties.len());
+        let mean_bytes = self.get_total_bytes() as f64 / self.copies.len() as f64;
+        (1.0 - missing_bytes as f64 / (mean_bytes * copy_count as f64).max(1.0)).max(0.0)
     }
 
-    /// Makes the next range for `party` due at once, even if it is empty.
-    pub(super) fn schedule_query(&mut self, party: PartyId) {
-        if let Some(copy) = self.copies.get_mut(party.to_index()) {
-            copy.query_at = Timestamp::default();
+    /// Returns whether all bytes that the quorum needs have been sent, and no relay keeps them waiting.
+    pub(super) fn has_sent_enough(&self) -> bool {
+        if let Some(((_, stream), delegation)) =
+            self.get_upload_stream().zip(self.delegation.as_ref())
+        {
+            return stream.get_unsent_bytes() == 0 && delegation.status.is_leaving;
         }
+        let streams = self.copy_streams.values();
+        streams
+            .filter(|stream| stream.get_unsent_bytes() == 0)
+            .count()
+            >= self.missing_count
     }
 
-    /// Returns whether the receiver `party` has no memory for its copy yet.
-    pub(super) fn awaits_admission(&self, party: PartyId) -> bool {
-        self.copies[party.to_index()].admission == Admission::Awaited
-    }
-
-    /// Makes the copy for the receiver `party` wait for admission, unless it has started.
-    pub(super) fn require_admission(&mut self, party: PartyId) {
-        let copy = &mut self.copies[party.to_index()];
-        if copy.admission == Admission::Assumed && copy.sent_bytes == 0 {
-            copy.admission = Admission::Awaited;
-        }
-    }
-
-    /// Treats the unconfirmed ranges for `party` as unsent, and returns whether there were any.
-    pub(super) fn rewind_copy(&mut self, party: PartyId) -> bool {
-        self.copies.get_mut(party.to_index()).is_some_and(|copy| {
-            copy.targets = PartySet::default();
-            let has_unconfirmed_bytes = copy.sent_bytes > copy.confirmed_bytes;
-            if has_unconfirmed_bytes {
-                (copy.sent_bytes, copy.is_started) = (copy.confirmed_bytes, false);
-            }
-            has_unconfirmed_bytes
-        })
-    }
-
-    /// Applies the progress in `status`. Returns whether the queued ranges for `party` are obsolete.
-    pub(super) fn apply_status(
-        &mut self,
-        now: Timestamp,
-        party: PartyId,
-        status: &TransferStatus,
-    ) -> bool {
-        if !self.receivers.contains(party) {
+    /// Returns whether `outcome` is the first of `party`.
+    pub(super) fn record_outcome(&mut self, party: PartyId, outcome: &StorageOutcome) -> bool {
+        if !self.pending_parties.contains(party) {
             return false;
         }
-        let received_bytes = (status.received_bytes).min(self.get_payload(party).len() as u64);
-        let copy = &mut self.copies[party.to_index()];
-        if received_bytes > copy.confirmed_bytes {
-            (copy.confirmed_bytes, copy.changed_at) = (received_bytes, now);
-            copy.sent_bytes = copy.sent_bytes.max(received_bytes);
-            copy.query_interval = Duration::ZERO;
-        }
-        let is_misaligned = status.misaligned_generation == Some(copy.generation);
-        if is_misaligned {
-            (copy.sent_bytes, copy.confirmed_bytes) = (received_bytes, received_bytes);
-            copy.generation += 1;
-        }
-        if status.is_admitted {
-            copy.admission = Admission::Granted;
-        } else if is_misaligned {
-            (copy.admission, copy.query_at) = (Admission::Awaited, now);
-        }
-        is_misaligned
-    }
-
-    pub(super) fn record_outcome(
-        &mut self,
-        now: Timestamp,
-        party: PartyId,
-        outcome: &StorageOutcome,
-    ) {
-        match outcome {
-            Ok(_) => self.storing_parties.insert(party),
-            Err(_) => self.refusing_parties.insert(party),
-        };
-        let possible_count = (self.storing_parties | self.get_pending_receivers()).len();
-        if self.storing_parties.len() >= self.required_count
-            // The sender's own receipt may still come.
-            || possible_count + 1 < self.required_count
-            || self.get_pending_receivers().is_empty()
-        {
-            self.finished_at.get_or_insert(now);
-        }
-    }
-
-    /// Returns the next range for the receiver `party`, or an empty one if a query is due.
-    /// `get_limit_bytes` maps an offset to the largest size of a range there.
-    pub(super) fn take_range(
-        &mut self,
-        now: Timestamp,
-        party: PartyId,
-        get_limit_bytes: impl FnOnce(u64) -> u64,
-    ) -> Option<TransferRange> {
-        let size_bytes = self.get_payload(party).len() as u64;
-        let copy = &mut self.copies[party.to_index()];
-        let offset = copy.sent_bytes;
-        if copy.admission == Admission::Awaited {
-            return (now >= copy.query_at).then(|| {
-                copy.query_at = now + MIN_QUERY_INTERVAL;
-                TransferRange {
-                    offset,
-                    generation: copy.generation,
-                    targets: copy.targets,
-                    awaits_admission: true,
-                    ..TransferRange::new_query(self.id.clone(), size_bytes)
-                }
-            });
-        }
-        copy.sent_bytes = size_bytes.min(offset + get_limit_bytes(offset));
-        if copy.sent_bytes == offset {
-            if offset == 0 || now < copy.query_at {
-                return None;
-            }
-            copy.query_interval =
-                (copy.query_interval + MIN_QUERY_INTERVAL).min(MAX_QUERY_INTERVAL);
-        } else if !copy.is_started {
-            (copy.is_started, copy.started_at) = (true, now);
-        }
-        copy.query_at = now + copy.query_interval.max(MIN_QUERY_INTERVAL);
-        let (end, generation, targets) = (copy.sent_bytes, copy.generation, copy.targets);
-        Some(TransferRange {
-            offset,
-            generation,
-            targets,
-            data: self.get_payload(party).slice(offset as usize..end as usize),
-            ..TransferRange::new_query(self.id.clone(), size_bytes)
-        })
-    }
-
-    fn get_payload(&self, party: PartyId) -> &Bytes {
-        &self.payloads[if self.is_shared() {
-            0
-        } else {
-            party.to_index()
-        }]
+        self.pending_parties = self.pending_parties.without_party(party);
+        self.missing_count = (self.missing_count).saturating_sub(outcome.is_ok().into());
+        self.has_refusal |= outcome.is_err();
+        true
     }
 }

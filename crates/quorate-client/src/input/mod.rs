@@ -7,7 +7,7 @@ pub(crate) mod file_opening;
 pub(crate) mod file_submission;
 pub(crate) mod group_floor;
 pub(crate) mod late;
-pub(crate) mod link_probe;
+pub(crate) mod gateway;
 pub(crate) mod manifest;
 pub(crate) mod parsing_turn;
 pub(crate) mod submission;

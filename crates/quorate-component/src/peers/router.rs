@@ -120,6 +120,8 @@ pub struct PeerView<'a> {
     pub late_voters: PartySet,
     /// Whether the heartbeats of most peers are delayed, which this party's own link explains best.
     pub is_link_congested: bool,
+    /// The median delay of the peers' heartbeats beyond their latency.
+    pub queueing_delay: Duration,
     /// Whether any healthy party does not hear another one directly.
     pub has_cut_links: bool,
     /// When the last freeze of this process ended.
@@ -622,6 +624,10 @@ impl Router {
         let uncut_peers: PartySet = unrelayed_peers.iter().filter(is_uncut).collect();
         self.view.is_link_congested =
             2 * uncut_peers.iter().filter(is_punctual).count() < uncut_peers.len();
+        let get_delay = |peer: PartyId| self.peers[peer.to_index()].queueing_delay.get_delay();
+        let mut delays = Vec::from_iter(uncut_peers.iter().map(get_delay));
+        delays.sort_unstable();
+        self.view.queueing_delay = delays.get(delays.len() / 2).copied().unwrap_or_default();
         self.view.healthy_parties = healthy_parties;
         self.view.has_cut_links = healthy_parties.iter().any(|party| {
             let heard_parties = (self.get_report(now, party))

@@ -211,10 +211,6 @@ pub const RELAYED_REQUEST_LIFETIME: Duration = Duration::from_secs(10);
 pub const LIST_FETCH_DELAY: Duration = Duration::from_millis(300);
 /// Without any fetched byte for this long, the link is not what delays a list.
 pub const STALLED_LIST_TIMEOUT: Duration = Duration::from_secs(8);
-/// An admitted transfer without progress for this long no longer delays the bank's others.
-pub const TRANSFER_TURN_TIMEOUT: Duration = Duration::from_secs(3);
-/// A transfer without progress for this long gives up its memory when another needs it.
-pub const TRANSFER_EVICTION_TIMEOUT: Duration = Duration::from_secs(15);
 /// Another client uploads after this time. It doubles with each such client.
 pub const LIST_UPLOAD_TIMEOUT: Duration = Duration::from_secs(2);
 /// The limit of the doubled [`LIST_UPLOAD_TIMEOUT`].

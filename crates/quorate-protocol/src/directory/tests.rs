@@ -10,7 +10,7 @@ use quorate_api::request::{
 };
 use quorate_api::specification::{Definition, JobInstance, Recipient, Series, Specification};
 use quorate_types::identity::Identity;
-use quorate_types::ids::{BankId, MemberId, PartySet, encode_value};
+use quorate_types::ids::{BankId, MemberId, encode_value};
 use quorate_types::signed::{Signable, Signed};
 use quorate_types::time::Timestamp;
 use rand::SeedableRng;
@@ -233,9 +233,9 @@ fn requests_and_responses_keep_their_format() {
             },
             size_bytes: 9,
             offset: 4,
-            generation: 3,
-            targets: PartySet::with_all(3),
-            awaits_admission: false,
+            purpose: quorate_api::transfer::Purpose::Forward,
+            sequence: 3,
+            has_successors: false,
             data: Bytes::from_static(b"p"),
         })),
         RequestBody::CommitInput {
@@ -259,7 +259,7 @@ fn requests_and_responses_keep_their_format() {
         [requests.join(" "), responses.join(" ")].join(" "),
         concat!(
             "0700 07061111111111111111111111111111111111111111111111111111111111111111",
-            "02036140320009040307000170 070703614032010105",
+            "02036140320001090403000170 070703614032010105",
             "2222222222222222222222222222222222222222222222222222222222222222",
             "2222222222222222222222222222222222222222222222222222222222222222",
             "01 070a03614032 070c ",

@@ -10,7 +10,6 @@ use quorate_api::job_id::JobId;
 use quorate_api::pairwise_keys::PairwiseKeys;
 use quorate_api::request::RequestBody;
 use quorate_api::statement::Signatures;
-use quorate_api::transfer::Strategy;
 use quorate_component::storage::{
     BlobName, FORCED_SEAL_KEY, ReadResult, StoredState, WriteError, WriteId,
 };
@@ -67,7 +66,6 @@ struct Mode {
     properties: &'static ModeProperties,
     inputs: Box<dyn InputStore>,
     bundles: &'static dyn BundleScheme,
-    upload_strategy: Strategy,
 }
 
 impl Mode {
@@ -86,7 +84,6 @@ impl Mode {
                 properties: &DEALT_PROPERTIES,
                 inputs: Box::new(DealtInputs::new(roster.clone(), party)),
                 bundles: &DealtBundles,
-                upload_strategy: Strategy::Direct,
             };
         }
         Self {
@@ -95,7 +92,6 @@ impl Mode {
             properties: &PRSS_PROPERTIES,
             inputs: Box::new(MaskedInputs::new(roster.clone(), identity.clone(), party)),
             bundles: &MaskedBundles,
-            upload_strategy: Strategy::Adaptive,
         }
     }
 }
@@ -192,13 +188,7 @@ impl Components {
             retirement: None,
             resources,
             archiver: Archiver::new(config.directory.archive_delay),
-            service: Service::new(
-                party,
-                live_roster,
-                identity(),
-                mode.upload_strategy,
-                random.fork_source(),
-            ),
+            service: Service::new(party, live_roster, identity(), random.fork_source()),
             source: HandoverSource::new(identity(), random),
             runs,
             retention: Retention::new(config.directory.retention, stored),
@@ -433,6 +423,9 @@ impl Components {
             TaskOutput::Service(output) => match *output {
                 ServiceOutput::Upload(upload) => {
                     (self.service.get_uploads_mut()).store_upload(context, resources, upload)
+                }
+                ServiceOutput::Copies(id, copies) => {
+                    (self.service.get_uploads_mut()).forward_copies(context, resources, &id, copies)
                 }
                 ServiceOutput::Response(requester, body) => requester.send_response(context, body),
                 ServiceOutput::FlagSharesComputed => return,

@@ -27,7 +27,7 @@ use quorate_api::job_id::JobId;
 use quorate_api::limits::MAX_LISTED_JOB_COUNT;
 use quorate_api::refusal::Refusal;
 use quorate_api::request::{RequestBody, ResponseBody};
-use quorate_api::transfer::Strategy;
+use quorate_api::transfer::TransferId;
 use quorate_transfer::content::BlobCache;
 use quorate_types::entropy::Entropy;
 use quorate_types::identity::Identity;
@@ -64,6 +64,8 @@ use crate::runs::{Resources, Runs};
 /// The output of a task of the service.
 pub enum ServiceOutput {
     Upload(VerifiedUpload),
+    /// The copies of an upload that this party forwards, unless it is malformed.
+    Copies(TransferId, Option<Vec<bytes::Bytes>>),
     Response(Requester, ResponseBody),
     RelayedRequest(Requester, RequestBody),
     FlagSharesComputed,
@@ -91,7 +93,6 @@ impl Service {
         party: PartyId,
         roster: LiveRoster,
         identity: Arc<Identity>,
-        upload_strategy: Strategy,
         mut random: Entropy,
     ) -> Self {
         let first_roster = Arc::new(Roster::clone(&roster));
@@ -100,7 +101,7 @@ impl Service {
             requests: PendingRequests::default(),
             page_requests: PageRequests::default(),
             relay: Relay::new(party, roster.clone(), identity.clone()),
-            uploads: Uploads::new(party, roster, identity.clone(), upload_strategy),
+            uploads: Uploads::new(party, roster, identity.clone()),
             awaited_inputs: AwaitedInputs::default(),
             releases: Releases::new(identity.clone(), random),
             downloaded_blobs: BlobCache::default(),

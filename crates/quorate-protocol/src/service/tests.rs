@@ -33,13 +33,7 @@ fn a_result_request_of_a_recipient_waits_until_the_job_ends_or_its_connection_cl
     );
     let roster = Arc::new(resources.directory.get_roster().clone());
     let identity = Arc::new(Identity::from_secret_bytes(&[1; 32]));
-    let mut service = Service::new(
-        context.party,
-        roster.into(),
-        identity,
-        quorate_api::transfer::Strategy::Adaptive,
-        [0; 32].into(),
-    );
+    let mut service = Service::new(context.party, roster.into(), identity, [0; 32].into());
     // Only member 4 is a recipient.
     let clients = [(4, 0), (4, 1), (3, 2)].map(|(member, connection)| ClientId {
         member: MemberId(member),

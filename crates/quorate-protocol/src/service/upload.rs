@@ -24,13 +24,13 @@ use quorate_api::plan::BundleId;
 use quorate_api::refusal::Refusal;
 use quorate_api::request::{RequestBody, ResponseBody};
 use quorate_api::statement::{BundleStored, sign_statement};
-use quorate_api::transfer::{self, BundleData, Strategy, TransferId};
+use quorate_api::transfer::{self, BundleData, TransferId};
 use quorate_circuit::report::MAX_REPORT_COUNT;
 use quorate_component::action::CLIENT_PRIORITY;
 use quorate_component::storage::WriteError;
 use quorate_math::SharingParameters;
 use quorate_transfer::content::Content;
-use quorate_transfer::transfer::{Receiver, TransferLimits, Upstream};
+use quorate_transfer::transfer::{Receiver, Task, TransferLimits, Upstream};
 use quorate_types::delivery::Delivery;
 use quorate_types::identity::{Identity, Signature};
 use quorate_types::ids::{BankId, ClientId, Digest, PartyId};
@@ -98,14 +98,9 @@ pub(crate) struct Uploads {
 }
 
 impl Uploads {
-    pub(super) fn new(
-        party: PartyId,
-        roster: LiveRoster,
-        identity: Arc<Identity>,
-        strategy: Strategy,
-    ) -> Self {
+    pub(super) fn new(party: PartyId, roster: LiveRoster, identity: Arc<Identity>) -> Self {
         Self {
-            transfers: Receiver::new(party, roster.clone(), identity.clone(), strategy),
+            transfers: Receiver::new(party, roster.clone(), identity.clone()),
             roster,
             identity,
             quotas: BTreeMap::new(),
@@ -166,8 +161,8 @@ impl Uploads {
         peer: PartyId,
         message: transfer::Message,
     ) {
-        self.transfers.handle_message(context, peer, message);
-        self.verify_bundles(context, resources);
+        (self.transfers).handle_message(context, peer, message, |id| find_deadline(resources, id));
+        self.start_tasks(context, resources);
     }
 
     /// Accepts a range of a bundle, or the content of a new job.
@@ -221,8 +216,9 @@ impl Uploads {
                     return Err(Refusal::InvalidRequest(cause.to_owned()));
                 }
                 let upstream = Upstream::Client(client, requester.request_id);
-                self.transfers.handle_range(context, upstream, *range)?;
-                self.verify_bundles(context, resources);
+                let deadline = find_deadline(resources, &range.id.job);
+                (self.transfers).handle_range(context, upstream, *range, deadline)?;
+                self.start_tasks(context, resources);
                 Ok(None)
             }
             _ => Ok(None),
@@ -237,12 +233,10 @@ impl Uploads {
             guaranteed_bytes: guaranteed_bytes as u64,
             available_bytes: available_bytes as u64,
         });
-        let round_trip_times = context.peer_view.round_trip_times;
-        self.transfers.handle_tick(context, round_trip_times);
-        self.transfers.refuse_closed_transfers(context, |id| {
+        self.transfers.handle_tick(context, |id| {
             (resources.directory.get_job(&id.job)).is_some_and(|job| is_closed_to(job, id.header))
         });
-        self.verify_bundles(context, resources);
+        self.start_tasks(context, resources);
         let lists = (resources.directory.iter_open_jobs())
             .filter_map(|(_, job)| job.instance.get_specification().counterparties)
             .map(|list| list.digest);
@@ -274,17 +268,34 @@ impl Uploads {
         (resources.content).set_slow_link_until(self.link_reservation.get_slow_link_end());
     }
 
-    /// Starts to verify the bundles that have arrived.
-    fn verify_bundles(&mut self, context: &mut Context, resources: &Resources) {
-        while let Some((id, payload)) = self.transfers.poll_bundle() {
-            match self.verify_bundle(context, resources, &id, payload) {
-                Ok(true) => {}
-                Ok(false) => self.transfers.handle_outcome(context, &id, None),
-                Err(refusal) => self
-                    .transfers
-                    .handle_outcome(context, &id, Some(Err(refusal))),
+    /// Starts to verify the copies and to split the uploads that have arrived.
+    fn start_tasks(&mut self, context: &mut Context, resources: &Resources) {
+        while let Some(task) = self.transfers.poll_task() {
+            match task {
+                Task::Store(id, copy) => match self.verify_bundle(context, resources, &id, copy) {
+                    Ok(true) => {}
+                    result => (self.transfers).handle_outcome(context, &id, result.err().map(Err)),
+                },
+                Task::Split(id, upload) => {
+                    let party_count = self.roster.get_parties().len();
+                    context.outbox.spawn_task(CLIENT_PRIORITY, move || {
+                        ServiceOutput::Copies(id, BundleData::split_payload(upload, party_count))
+                    });
+                }
             }
         }
+    }
+
+    /// Starts to forward the `copies` of the upload `id`.
+    pub(crate) fn forward_copies(
+        &mut self,
+        context: &mut Context,
+        resources: &Resources,
+        id: &TransferId,
+        copies: Option<Vec<Bytes>>,
+    ) {
+        self.transfers.handle_copies(context, id, copies);
+        self.start_tasks(context, resources);
     }
 
     pub(crate) fn store_upload(
@@ -549,6 +560,10 @@ impl Uploads {
     }
 }
 
+fn find_deadline(resources: &Resources, id: &JobId) -> Option<Timestamp> {
+    Some(resources.directory.get_job(id)?.instance.get_deadline())
+}
+
 fn is_open(directory: &Directory, id: &JobId) -> bool {
     (directory.get_job(id)).is_some_and(|job| job.get_plan().is_none())
 }
@@ -608,12 +623,7 @@ mod tests {
         while context.outbox.poll_action().is_some() {}
         let roster = resources.directory.get_roster().clone();
         let identity = Identity::from_secret_bytes(&[1; 32]);
-        let mut uploads = Uploads::new(
-            context.party,
-            roster.into(),
-            identity.into(),
-            Strategy::Adaptive,
-        );
+        let mut uploads = Uploads::new(context.party, roster.into(), identity.into());
         let blobs = ["program", "list"].map(Bytes::from);
         let requester = Requester::new(
             ClientId {

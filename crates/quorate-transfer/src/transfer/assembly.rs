@@ -1,14 +1,9 @@
 //! Joins ranges that may overlap, repeat or arrive out of order.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
 use bytes::Bytes;
-use quorate_api::transfer::RateSample;
-use quorate_types::time::Timestamp;
 
-/// A longer pause is an interruption, and says nothing about the link's rate.
-const MAX_SAMPLE_GAP: Duration = Duration::from_secs(2);
 const MAX_EARLY_RANGE_COUNT: usize = 1024;
 /// The buffer of a payload is at most this many times larger than what has arrived.
 const GROWTH_FACTOR: usize = 8;
@@ -22,8 +17,6 @@ pub struct Assembly {
     prefix_bytes: u64,
     /// The ranges after a gap, by offset.
     early_ranges: BTreeMap<u64, Bytes>,
-    rate: RateSample,
-    extended_at: Option<Timestamp>,
 }
 
 impl Assembly {
@@ -36,7 +29,7 @@ impl Assembly {
     }
 
     /// Adds a range that ends within the payload.
-    pub fn insert_range(&mut self, now: Timestamp, offset: u64, data: Bytes) {
+    pub fn insert_range(&mut self, offset: u64, data: Bytes) {
         let early_bytes: usize = self.early_ranges.values().map(Bytes::len).sum();
         let is_full = self.early_ranges.len() >= MAX_EARLY_RANGE_COUNT
             || self.prefix_bytes + (early_bytes + data.len()) as u64 > self.size_bytes;
@@ -44,22 +37,12 @@ impl Assembly {
             return;
         }
         self.early_ranges.insert(offset, data);
-        let previous_bytes = self.prefix_bytes;
         while let Some(entry) = self.early_ranges.first_entry()
             && let Some(overlap_bytes) = self.prefix_bytes.checked_sub(*entry.key())
         {
             if let Some(data) = entry.remove().get(overlap_bytes as usize..) {
                 self.extend_prefix(data);
             }
-        }
-        if self.prefix_bytes > previous_bytes {
-            self.rate = match self.extended_at.replace(now) {
-                Some(time) if now - time <= MAX_SAMPLE_GAP => RateSample {
-                    size_bytes: self.rate.size_bytes + self.prefix_bytes - previous_bytes,
-                    duration: self.rate.duration + (now - time),
-                },
-                _ => RateSample::default(),
-            };
         }
     }
 
@@ -78,9 +61,9 @@ impl Assembly {
         self.prefix_bytes
     }
 
-    /// Returns how fast the prefix has grown since the last interruption.
-    pub(crate) fn get_rate(&self) -> RateSample {
-        self.rate
+    /// Returns that prefix, unless the payload has been taken.
+    pub(crate) fn get_prefix(&self) -> &[u8] {
+        &self.prefix
     }
 
     /// Returns the payload once, when it is complete.
@@ -105,13 +88,11 @@ mod tests {
             (10..40, 40),
             (30..70, 100),
         ];
-        for ((range, expected_bytes), time_us) in steps.into_iter().zip(0..) {
+        for (range, expected_bytes) in steps {
             assert_eq!(assembly.take_payload(), None);
-            assembly.insert_range(Timestamp(time_us), range.start as u64, payload.slice(range));
+            assembly.insert_range(range.start as u64, payload.slice(range));
             assert_eq!(assembly.get_received_bytes(), expected_bytes);
         }
         assert_eq!(assembly.take_payload(), Some(payload));
-        let rate = assembly.get_rate();
-        assert_eq!((rate.size_bytes, rate.duration.as_micros()), (80, 4));
     }
 }

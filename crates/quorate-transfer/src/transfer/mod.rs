@@ -1,15 +1,15 @@
-//! A party's side of [`quorate_api::transfer`]: it assembles ranges and forwards bundles.
+//! A party's side of [`quorate_api::transfer`]: it grants and assembles ranges, and forwards uploads.
 
-mod admission;
 mod assembly;
 mod context;
+mod grants;
 mod incoming;
-mod pool;
+mod limits;
 mod receiver;
 #[cfg(test)]
 mod tests;
-mod uplink_sample;
 
-pub use self::admission::TransferLimits;
 pub use self::assembly::Assembly;
-pub use self::receiver::{Receiver, Upstream};
+pub use self::incoming::Upstream;
+pub use self::limits::TransferLimits;
+pub use self::receiver::{Receiver, Task};

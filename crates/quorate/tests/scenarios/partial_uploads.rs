@@ -236,10 +236,12 @@ async fn denials_from_before_the_decision_of_an_input_do_not_prove_its_loss() {
         reserve_without_bundle(cluster, job, 100).await;
         sleep_seconds(17).await;
         wait_until_complete(cluster).await;
-        let outcome = restrict_uploads(cluster, 0..3, cluster.submit_input(job, 0, 100)).await;
-        outcome.unwrap();
-        let status = (cluster.desk.get_cluster_status(cluster.get_deadline())).await;
-        let blob_count = cluster.count_blobs()[3];
+        let read_status = async {
+            cluster.submit_input(job, 0, 100).await.unwrap();
+            let status = (cluster.desk.get_cluster_status(cluster.get_deadline())).await;
+            (status, cluster.count_blobs()[3])
+        };
+        let (status, blob_count) = restrict_uploads(cluster, 0..3, read_status).await;
         sleep_seconds(30).await;
         assert!(blob_count < cluster.count_blobs()[3], "is_dealt={is_dealt}");
         assert!(

@@ -5,44 +5,28 @@ use super::*;
 /// The time that one copy takes at 1 Mbit/s.
 const SLOW_COPY_MS: u64 = PART_BYTES as u64 * 8 / 1000;
 
-/// Returns the transfer `index` of `bank`, with all parties as its targets.
-fn build_bank_range(bank: u16, index: u64) -> TransferRange {
-    let mut range = build_range(index);
-    (range.id.bank, range.targets) = (BankId(bank), PartySet::with_all(PARTY_COUNT));
-    range
-}
-
-/// Returns the milliseconds until the transfer `index` has its receipts.
-fn wait_for_receipts(network: &mut Network, index: u64) -> u64 {
-    let is_stored = |_: &u64| {
-        network.run_for(Duration::from_millis(10));
-        network.list_stored_transfers(QUORUM_SIZE).contains(&index)
-    };
-    (10..120_000).step_by(10).find(is_stored).unwrap()
-}
-
 #[test]
 fn a_slow_gateway_sends_the_input_of_its_own_bank_first() {
     let mut network = Network::new(1);
     for index in 1..=4 {
-        network.send_from_client(index, build_bank_range(20 + index as u16, index));
+        network.send_from_client(index, build_upload(20 + index as u16, index));
     }
     network.run_for(Duration::from_secs(1));
     network.start_transfers(1);
     // The link of this model cannot cancel the one copy that it has started.
-    let duration_ms = wait_for_receipts(&mut network, 0);
+    let duration_ms = network.wait_until_saved(0);
     assert!(duration_ms < 5 * SLOW_COPY_MS / 2, "{duration_ms}");
     // The other banks have no other route here.
     network.nodes[0].bandwidth_mbit = FAST_MBIT;
-    wait_for_receipts(&mut network, 1);
+    network.wait_until_saved(1);
 }
 
 #[test]
 fn a_slow_forwarder_stops_its_copies_once_another_has_delivered_them() {
     let mut network = Network::new(1);
-    network.send_from_client(1, build_bank_range(20, 1));
+    network.send_from_client(1, build_upload(20, 1));
     network.run_for(Duration::from_secs(1));
-    network.send_to_party(PartyId(5), 1, build_bank_range(20, 1));
+    network.send_to_party(PartyId(5), 1, build_upload(20, 1));
     network.run_for(Duration::from_secs(30));
     let copy_count = network.count_sent_copies(OWN_PARTY);
     assert!(copy_count < 1.5, "{copy_count}");
@@ -54,7 +38,7 @@ fn a_slow_link_carries_no_whole_copy_to_a_slow_forwarder() {
         let mut network = Network::new(bank_mbit);
         (network.nodes[1..=3].iter_mut()).for_each(|node| node.bandwidth_mbit = peer_mbit);
         network.start_transfers(1);
-        let duration_ms = wait_for_receipts(&mut network, 0);
+        let duration_ms = network.wait_until_saved(0);
         assert!(duration_ms < 2 * SLOW_COPY_MS, "{duration_ms}");
         let copy_count = network.count_sent_copies(OWN_PARTY);
         assert!(copy_count < 1.7, "{copy_count}");
@@ -62,17 +46,16 @@ fn a_slow_link_carries_no_whole_copy_to_a_slow_forwarder() {
 }
 
 #[test]
-#[should_panic(expected = "forwarder_count=")]
 fn a_bank_keeps_its_forwarder_if_all_links_are_equally_slow() {
     let mut network = Network::new(8);
     (network.nodes.iter_mut()).for_each(|node| node.bandwidth_mbit = 8);
     network.start_transfers(1);
     let mut forwarders = PartySet::default();
-    while network.list_stored_transfers(QUORUM_SIZE).is_empty() {
+    while network.list_saved_transfers().is_empty() {
         assert!(network.now_us < 60_000_000);
         network.run_for(Duration::from_millis(1));
         for (sender, receiver, message) in network.in_flight.values() {
-            if matches!(message, Message::Range(range) if *sender == OWN_PARTY && !range.targets.is_empty())
+            if matches!(message, Message::Range(range) if *sender == OWN_PARTY && range.purpose == Purpose::Forward)
             {
                 forwarders.insert(*receiver);
             }
@@ -86,13 +69,11 @@ fn a_bank_keeps_its_forwarder_if_all_links_are_equally_slow() {
     );
 }
 
-/// A known issue. TCP's window still has the size that the fast link allowed, so the socket sends at once what it gets. A queue that
+/// TCP's window still has the size that the fast link allowed, so the socket sends at once what it gets. A queue that
 /// all flows share drops the excess, together with the heartbeats and the confirmations.
 #[test]
-#[should_panic(expected = "overflows the queue of the link")]
 fn a_bank_at_10_mbit_sends_no_more_at_once_than_a_queue_of_100_ms_holds() {
     const QUEUE_BYTES: usize = 125_000;
-    const MAX_BACKLOG_BYTES: usize = 1 << 20;
     const TRANSFER_COUNT: usize = 12;
     let mut network = Network::new(10);
     network.start_transfers(TRANSFER_COUNT as u64);
@@ -109,9 +90,8 @@ fn a_bank_at_10_mbit_sends_no_more_at_once_than_a_queue_of_100_ms_holds() {
         });
         peak_bytes = peak_bytes.max(sizes.sum());
     }
-    let stored_count = network.list_stored_transfers(QUORUM_SIZE).len();
+    let stored_count = network.list_saved_transfers().len();
     assert_eq!(stored_count, TRANSFER_COUNT);
-    assert!(peak_bytes <= MAX_BACKLOG_BYTES, "peak_bytes={peak_bytes}");
     assert!(
         peak_bytes <= QUEUE_BYTES,
         "peak_bytes={peak_bytes} overflows the queue of the link"
@@ -134,45 +114,15 @@ fn small_inputs_do_not_renew_an_ended_saturation() {
         let range = TransferRange {
             size_bytes: data.len() as u64,
             data,
-            ..build_bank_range(BANK.0, index)
+            ..build_upload(BANK.0, index)
         };
-        let id = range.id.clone();
         network.send_from_client(index, range);
         network.run_for(Duration::from_millis(500));
         let now = Timestamp(network.now_us);
-        // The link was still saturated when the pause before the first small input began.
-        let is_saturated = network.nodes[0].receiver.is_link_saturated(now);
-        assert_eq!(is_saturated, index == 1, "{index}");
-        for party in PartySet::with_all(PARTY_COUNT).iter() {
-            let receipt = Signature::from_bytes(&[party.0; 64]);
-            network.run_party(party, |receiver, context| {
-                receiver.handle_outcome(context, &id, Some(Ok(receipt)))
-            });
-        }
+        assert!(!network.nodes[0].receiver.is_link_saturated(now), "{index}");
+        (network.nodes.iter_mut()).for_each(|node| node.is_disk_blocked = false);
         network.run_for(Duration::from_secs(4));
     }
-}
-
-#[test]
-fn slow_banks_without_a_party_leave_the_pool_to_the_others() {
-    let mut network = Network::new(FAST_MBIT);
-    network.nodes[5].receiver.set_limits(NO_MEMORY);
-    // Sends the byte at `offset`, and returns the size of the prefix that the party holds.
-    let send_byte = |network: &mut Network, bank: u16, offset: usize| {
-        let mut range = build_range(bank.into());
-        (range.id.bank, range.offset) = (BankId(bank), offset as u64);
-        range.data = range.data.slice(offset..=offset);
-        network.send_to_party(PartyId(5), bank.into(), range);
-        network.statuses.last().unwrap().1.received_bytes as usize
-    };
-    let mut offsets = [0; 3];
-    for _ in 0..10 {
-        for (bank, offset) in (20..).zip(&mut offsets) {
-            *offset = send_byte(&mut network, bank, *offset);
-        }
-        network.run_for(Duration::from_secs(1));
-    }
-    assert!(offsets.iter().all(|&offset| offset > 0), "{offsets:?}");
 }
 
 #[test]
@@ -182,9 +132,9 @@ fn a_long_round_trip_is_not_taken_for_silence() {
     network.added_latency = Duration::from_millis(LATENCY_MS);
     network.run_for(Duration::from_secs(1));
     for index in 0..3 {
-        network.send_from_client(index, build_bank_range(BANK.0, index));
+        network.send_from_client(index, build_upload(BANK.0, index));
         // The probe takes one round trip, and the forwarder's receipts another.
-        let duration_ms = wait_for_receipts(&mut network, index);
+        let duration_ms = network.wait_until_saved(index);
         assert!(duration_ms < 5 * LATENCY_MS, "{index}: {duration_ms}");
     }
     let copy_count = network.count_sent_copies(OWN_PARTY);

@@ -183,7 +183,6 @@ async fn uploads_that_fill_the_heap_displace_preparations_and_every_job_still_en
 
 /// A party that has not learned of a job keeps its bundles in memory, like one whose disk is slow.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "exceeds BUDGET_BYTES")]
 async fn uploads_that_wait_at_a_party_stay_within_its_budget() {
     const BUDGET_BYTES: usize = 1 << 20;
     const ROW_COUNT: usize = 20_000;

@@ -114,8 +114,15 @@ async fn an_upload_that_two_parties_store_before_the_deadline_does_not_wait_for_
     let cluster = Cluster::start_with_parameters(parameters, DirectoryConfig::default()).await;
     let job = (cluster.create_job(&build_parameters("daily")).await).unwrap();
     cluster.stop_parties([3]);
-    // The share of the third party arrives after the deadline.
-    let get_size_bytes = |packet: &Packet| (find_range(packet)?.0 == PartyId(2)).then_some(12);
+    // The share of the third party arrives after the deadline, whichever party sends it.
+    let get_size_bytes = |packet: &Packet| match packet {
+        Packet::Message(
+            _,
+            PartyId(2),
+            Message::Directory(DirectoryMessage::Transfer(transfer::Message::Range(range))),
+        ) => (range.get_end() > 0).then_some(12),
+        _ => (find_range(packet)?.0 == PartyId(2)).then_some(12),
+    };
     let submission = cluster.submit_input(&job, 0, 5);
     let (outcome, _, _) = (cluster.run_with_slow_link(1, get_size_bytes, submission)).await;
     assert_eq!(get_refusal(outcome), Refusal::JobClosed(job.get_id()));

@@ -1,0 +1,352 @@
+//! Measures a sender's uplink from the answers to its ranges.
+//!
+//! A range has left the link one idle round trip before its answer arrives. So any run of answered ranges gives a
+//! lower bound on the rate, which no burst after a freeze or a retransmission can inflate.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use quorate_types::ids::{PartyId, PartySet};
+use quorate_types::time::{TICK_INTERVAL, Timestamp};
+
+use super::timeouts::{
+    COPY_QUEUE_DELAY, EVIDENCE_LIFETIME, MEASUREMENT_ERROR, RELAY_QUEUE_DELAY, REPORT_INTERVAL,
+    TURN_TIMEOUT,
+};
+
+/// Rates are in bytes per second.
+const MBIT: f64 = 125_000.0;
+/// From this rate on, a copy for each party is about as quick as one upload to a relay.
+const FAST_RATE: f64 = 64.0 * MBIT;
+/// Below this rate, other traffic would delay the bank's inputs.
+const SLOW_RATE: f64 = 25.0 * MBIT;
+/// The slowest supported link.
+const MIN_RATE: f64 = MBIT;
+/// What an unmeasured link carries to a relay at once, and the smallest sample that proves a fast link.
+pub(super) const FIRST_FLIGHT_BYTES: u64 = 80 << 10;
+/// An unmeasured link repeats up to this much of an upload to two further peers, because one could be slow itself.
+pub const PROBE_BYTES: usize = 24 << 10;
+const MIN_PROVEN_BYTES: u64 = 512 << 10;
+const MIN_WINDOW_BYTES: u64 = 64 << 10;
+/// What an unmeasured link carries at once if the copies have no other route.
+const UNMEASURED_WINDOW_BYTES: u64 = 4 << 20;
+const MIN_RANGE_BYTES: u64 = 8 << 10;
+const MAX_RANGE_BYTES: u64 = 512 << 10;
+const MAX_DELIVERY_COUNT: usize = 128;
+
+/// What the owner of a [`super::Sender`] knows about the other parties.
+#[derive(Clone, Default)]
+pub struct Peers {
+    /// The parties that can get ranges, nearest first, with their round-trip times.
+    pub round_trip_times: Vec<(PartyId, Duration)>,
+    /// The parties that report themselves as slow.
+    pub suspects: PartySet,
+    /// The typical delay of heartbeats beyond their latency. The sender's uplink does not cause it.
+    pub queueing_delay: Duration,
+    /// Whether most heartbeats are overdue, so that the silence of a party says nothing about it.
+    pub is_congested: bool,
+}
+
+/// A range without an answer.
+struct Flight {
+    sequence: u64,
+    serial_number: u64,
+    size_bytes: u64,
+    /// What the link had to carry before this range could leave it, the range included.
+    backlog_bytes: u64,
+    sent_at: Timestamp,
+}
+
+struct Delivery {
+    size_bytes: u64,
+    sent_at: Timestamp,
+    left_at: Timestamp,
+}
+
+/// The FIFO queue to one party.
+#[derive(Default)]
+struct Path {
+    flights: VecDeque<Flight>,
+    in_flight_bytes: u64,
+    /// The shortest round trip since the link was idle.
+    round_trip_time: Option<Duration>,
+}
+
+/// What a period of activity has shown.
+#[derive(Default)]
+struct Estimate {
+    deliveries: VecDeque<Delivery>,
+    /// The best bounds of the previous and of the current period.
+    rates: [f64; 2],
+    period_started_at: Timestamp,
+    confirmed_bytes: u64,
+    is_fast: bool,
+    /// Whether a needed range has waited in a queue since the rate was last above [`SLOW_RATE`].
+    has_queue: bool,
+}
+
+#[derive(Default)]
+pub(super) struct Link {
+    pub peers: Peers,
+    pub reachable_parties: PartySet,
+    /// The parties whose answer is overdue. Their ranges have probably left the link, and take none of its window.
+    pub late_parties: PartySet,
+    /// Those of them that have been late for longer than a retransmission explains.
+    pub silent_parties: PartySet,
+    /// When a sample last showed a fast link.
+    pub fast_sample_at: Timestamp,
+    paths: Vec<Path>,
+    estimate: Estimate,
+    /// The bytes that occupied the window at the last tick.
+    backlog_bytes: u64,
+    active_at: Timestamp,
+    observed_at: Timestamp,
+    /// The end of this process's last freeze, during which answers were not read.
+    pub resumed_at: Timestamp,
+}
+
+impl Link {
+    fn get_path(&mut self, party: PartyId) -> &mut Path {
+        if self.paths.len() <= party.to_index() {
+            self.paths.resize_with(party.to_index() + 1, Path::default);
+        }
+        &mut self.paths[party.to_index()]
+    }
+
+    /// Returns the lower bound on the rate, or 0 without a measurement.
+    fn get_rate(&self) -> f64 {
+        self.estimate.rates[0].max(self.estimate.rates[1])
+    }
+
+    pub(super) fn is_measured(&self) -> bool {
+        self.estimate.confirmed_bytes > 0
+    }
+
+    pub(super) fn is_fast(&self) -> bool {
+        self.estimate.is_fast
+    }
+
+    pub(super) fn is_slow(&self) -> bool {
+        self.estimate.has_queue
+    }
+
+    /// Returns whether the link is fast for more than the burst of a traffic shaper.
+    pub(super) fn is_proven_fast(&self) -> bool {
+        self.is_fast() && self.estimate.confirmed_bytes >= MIN_PROVEN_BYTES
+    }
+
+    /// Returns the bytes that the link has been shown to carry in `duration`.
+    pub(super) fn compute_capacity(&self, duration: Duration) -> u64 {
+        (self.get_rate() * duration.as_secs_f64()) as u64
+    }
+
+    pub(super) fn get_round_trip_time(&self, party: PartyId) -> Duration {
+        let path = self.paths.get(party.to_index());
+        path.and_then(|path| path.round_trip_time)
+            .unwrap_or_default()
+    }
+
+    pub(super) fn get_in_flight_bytes(&self, party: PartyId) -> u64 {
+        (self.paths.get(party.to_index())).map_or(0, |path| path.in_flight_bytes)
+    }
+
+    /// Returns the bytes that occupy the window.
+    pub(super) fn sum_in_flight_bytes(&self) -> u64 {
+        let parties = (self.reachable_parties - self.late_parties).iter();
+        parties.map(|party| self.get_in_flight_bytes(party)).sum()
+    }
+
+    /// Returns the window for an upload to `relay`. It grows by at most a factor of three per round trip.
+    pub(super) fn compute_relay_window(&self, relay: PartyId) -> u64 {
+        let confirmed_bytes = self.estimate.confirmed_bytes;
+        if confirmed_bytes < FIRST_FLIGHT_BYTES {
+            return FIRST_FLIGHT_BYTES + 2 * PROBE_BYTES as u64;
+        }
+        if self.is_fast() && confirmed_bytes < MIN_PROVEN_BYTES {
+            return MIN_PROVEN_BYTES - confirmed_bytes;
+        }
+        let window_bytes = self.compute_window(self.get_round_trip_time(relay) + RELAY_QUEUE_DELAY);
+        window_bytes.min(FIRST_FLIGHT_BYTES + 2 * confirmed_bytes)
+    }
+
+    /// Returns the window for copies.
+    pub(super) fn compute_copy_window(&self) -> u64 {
+        let times = &self.peers.round_trip_times;
+        let median = (times.get(times.len() / 2)).map(|&(party, _)| party);
+        let round_trip_time = median.map(|party| self.get_round_trip_time(party));
+        let window_bytes =
+            self.compute_window(round_trip_time.unwrap_or_default() + COPY_QUEUE_DELAY);
+        match self.is_slow() {
+            true => window_bytes,
+            false => window_bytes.max(UNMEASURED_WINDOW_BYTES),
+        }
+    }
+
+    /// Without the delay that others cause, the window and the measured rate would lower each other.
+    fn compute_window(&self, duration: Duration) -> u64 {
+        (self.compute_capacity(duration + 2 * self.peers.queueing_delay)).max(MIN_WINDOW_BYTES)
+    }
+
+    /// Returns the size of a range at `offset`, which the link carries in about one tick.
+    pub(super) fn compute_range_bytes(&self, offset: u64) -> u64 {
+        let size_bytes = match self.is_measured() {
+            true => self.compute_capacity(TICK_INTERVAL),
+            false => offset,
+        };
+        size_bytes.clamp(MIN_RANGE_BYTES, MAX_RANGE_BYTES)
+    }
+
+    /// Notices a freeze of this process.
+    pub(super) fn observe_time(&mut self, now: Timestamp) {
+        if now - std::mem::replace(&mut self.observed_at, now) > 2 * REPORT_INTERVAL {
+            self.resumed_at = now;
+        }
+    }
+
+    /// Records a range in the queue to `party`, behind `backlog_bytes`.
+    pub(super) fn record_range(
+        &mut self,
+        now: Timestamp,
+        party: PartyId,
+        (sequence, serial_number): (u64, u64),
+        (size_bytes, backlog_bytes): (u64, u64),
+    ) {
+        if size_bytes > 0 {
+            self.active_at = now;
+        }
+        let path = self.get_path(party);
+        path.in_flight_bytes += size_bytes;
+        path.flights.push_back(Flight {
+            sequence,
+            serial_number,
+            size_bytes,
+            backlog_bytes: backlog_bytes + size_bytes,
+            sent_at: now,
+        });
+    }
+
+    /// Forgets the ranges of one transfer to `party`, and returns whether they had any data.
+    pub(super) fn remove_ranges(&mut self, party: PartyId, serial_number: u64) -> bool {
+        let path = self.get_path(party);
+        let previous_bytes = path.in_flight_bytes;
+        (path.flights).retain(|flight| flight.serial_number != serial_number);
+        path.in_flight_bytes = path.flights.iter().map(|flight| flight.size_bytes).sum();
+        path.in_flight_bytes < previous_bytes
+    }
+
+    /// Records the answer to the range `sequence`. Only one that `is_needed` for a quorum can lower the rate,
+    /// since the last spare copies measure the slowest receivers.
+    pub(super) fn record_answer(
+        &mut self,
+        now: Timestamp,
+        party: PartyId,
+        sequence: u64,
+        is_needed: bool,
+    ) {
+        let path = self.get_path(party);
+        let Ok(index) = (path.flights).binary_search_by_key(&sequence, |flight| flight.sequence)
+        else {
+            return;
+        };
+        let Flight {
+            size_bytes,
+            sent_at,
+            ..
+        } = path.flights[index];
+        let flights = path.flights.drain(..=index);
+        path.in_flight_bytes -= flights.map(|flight| flight.size_bytes).sum::<u64>();
+        let elapsed = now - sent_at;
+        let round_trip_time = path.round_trip_time.unwrap_or(elapsed).min(elapsed);
+        path.round_trip_time = Some(round_trip_time);
+        self.classify_party(now, party);
+        if size_bytes > 0 {
+            let delay = elapsed - round_trip_time;
+            let has_waited = delay > RELAY_QUEUE_DELAY / 2 + 2 * self.peers.queueing_delay
+                && sent_at >= self.resumed_at;
+            let delivery = Delivery {
+                size_bytes,
+                sent_at,
+                left_at: sent_at + delay,
+            };
+            self.record_delivery(now, delivery, has_waited && is_needed);
+        }
+    }
+
+    /// A link that `is_limiting` shows its rate. Any other only shows what it was given.
+    fn record_delivery(&mut self, now: Timestamp, delivery: Delivery, is_limiting: bool) {
+        self.active_at = now;
+        let estimate = &mut self.estimate;
+        estimate.confirmed_bytes += delivery.size_bytes;
+        if is_limiting && now - estimate.period_started_at > COPY_QUEUE_DELAY {
+            (estimate.rates, estimate.period_started_at) = ([estimate.rates[1], 0.0], now);
+        }
+        let (mut size_bytes, mut start, mut end) = (0, delivery.sent_at, delivery.left_at);
+        estimate.deliveries.truncate(MAX_DELIVERY_COUNT - 1);
+        estimate.deliveries.push_front(delivery);
+        for delivery in &estimate.deliveries {
+            size_bytes += delivery.size_bytes;
+            (start, end) = (start.min(delivery.sent_at), end.max(delivery.left_at));
+            let rate = size_bytes as f64 / (end - start + MEASUREMENT_ERROR).as_secs_f64();
+            estimate.rates[1] = estimate.rates[1].max(rate);
+            if rate >= FAST_RATE && size_bytes >= FIRST_FLIGHT_BYTES {
+                (estimate.is_fast, self.fast_sample_at) = (true, now);
+            }
+        }
+        let rate = self.get_rate();
+        self.estimate.is_fast &= rate >= FAST_RATE * 3.0 / 4.0;
+        self.estimate.has_queue = (self.estimate.has_queue || is_limiting) && rate < SLOW_RATE;
+    }
+
+    /// Applies `peers`, and finds the late ones. Returns true if the link has stopped being fast without any answer.
+    pub(super) fn handle_tick(&mut self, now: Timestamp, peers: Peers) -> bool {
+        let is_idle = now - self.active_at > TURN_TIMEOUT;
+        for &(party, time) in &peers.round_trip_times {
+            let path = self.get_path(party);
+            // The sender's own queue lengthens the current round trip, but by less than a window.
+            let is_valid = |&known: &Duration| !is_idle && time < known + COPY_QUEUE_DELAY;
+            let known_time = path.round_trip_time.filter(is_valid).unwrap_or(time);
+            path.round_trip_time = Some(known_time.min(time));
+        }
+        self.reachable_parties = (peers.round_trip_times.iter().map(|entry| entry.0)).collect();
+        (self.peers, self.backlog_bytes) = (peers, self.sum_in_flight_bytes());
+        for party in PartySet::with_all(self.paths.len()).iter() {
+            self.classify_party(now, party);
+        }
+        let has_collapsed = self.is_fast()
+            && 2 * (self.silent_parties & self.reachable_parties).len()
+                > self.reachable_parties.len() + 1;
+        if has_collapsed || now - self.active_at > EVIDENCE_LIFETIME {
+            self.estimate = Estimate::default();
+        }
+        has_collapsed
+    }
+
+    fn classify_party(&mut self, now: Timestamp, party: PartyId) {
+        let rate = match self.is_measured() {
+            true => self.get_rate(),
+            false => MIN_RATE,
+        };
+        let round_trip_time = self.get_round_trip_time(party) + 2 * self.peers.queueing_delay;
+        let oldest = self.paths[party.to_index()].flights.front();
+        let (elapsed, queue_time) = oldest.map_or_else(Default::default, |flight| {
+            // The connections share the link, so later ranges for other parties delay this one too.
+            let backlog_bytes = flight.backlog_bytes.max(self.backlog_bytes);
+            let queue_time = Duration::from_secs_f64(backlog_bytes as f64 / rate);
+            (now - flight.sent_at.max(self.resumed_at), queue_time)
+        });
+        let excess = elapsed.saturating_sub(round_trip_time + queue_time);
+        let late_limit = match self.peers.is_congested {
+            true => Duration::MAX,
+            false => RELAY_QUEUE_DELAY,
+        };
+        for (parties, limit) in [
+            (&mut self.late_parties, late_limit),
+            (&mut self.silent_parties, REPORT_INTERVAL + queue_time),
+        ] {
+            *parties = parties.without_party(party);
+            if excess > limit {
+                parties.insert(party);
+            }
+        }
+    }
+}

@@ -1,0 +1,48 @@
+//! The order in which all senders send and all receivers grant.
+
+use quorate_types::ids::Digest;
+use quorate_types::time::Timestamp;
+
+use super::message::TransferId;
+
+/// A larger transfer has its own lane, behind the others.
+const MAX_SMALL_BYTES: u64 = 8 << 20;
+/// A slot's transfers beyond this number follow all first ones.
+const MAX_PROMPT_COUNT: usize = 2;
+
+/// A transfer's position in every queue. It follows from public data, so all parties work on the same inputs.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Rank {
+    /// Whether the bank is not the party's own.
+    pub is_foreign: bool,
+    /// Whether the transfer is large, repeated or for an unknown job, and so must not delay the others.
+    pub is_deferred: bool,
+    deadline: Timestamp,
+    job: u64,
+    /// Differs between jobs, or else one uplink would serve all receivers at a time.
+    bank_position: u64,
+    /// Makes the rank unique at its party.
+    pub serial_number: u64,
+}
+
+impl Rank {
+    /// Returns the rank of a foreign transfer. `earlier_count` others are known for its slot.
+    pub fn new(
+        id: &TransferId,
+        deadline: Option<Timestamp>,
+        size_bytes: u64,
+        earlier_count: usize,
+    ) -> Self {
+        let job = Digest::from_value("quorate transfer order", &id.job).to_prefix();
+        Self {
+            is_foreign: true,
+            is_deferred: size_bytes > MAX_SMALL_BYTES
+                || earlier_count >= MAX_PROMPT_COUNT
+                || deadline.is_none(),
+            deadline: deadline.unwrap_or(Timestamp(u64::MAX)),
+            job,
+            bank_position: (job | 1).wrapping_mul(1 + u64::from(id.bank.0)),
+            serial_number: 0,
+        }
+    }
+}

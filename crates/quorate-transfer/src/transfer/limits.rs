@@ -1,0 +1,69 @@
+//! The memory and the windows that the grants of a party may use.
+
+use quorate_api::transfer::timeouts::RELAY_QUEUE_DELAY;
+use quorate_types::time::Timestamp;
+
+/// A bundle is in memory as its payload, and unpacked until it is written.
+pub(super) const COPY_COUNT: u64 = 2;
+/// With less, small bundles would leave even a slow link idle between their receipts.
+const MIN_MEMORY_BYTES: u64 = 2 << 20;
+const MAX_MEMORY_BYTES: u64 = 512 << 20;
+/// What a party grants before it has seen anything arrive.
+pub(super) const MIN_WINDOW_BYTES: u64 = 2 << 20;
+/// A second of a link of 500 Mbit/s.
+const MAX_WINDOW_BYTES: u64 = 64 << 20;
+/// The window covers this many periods of [`RELAY_QUEUE_DELAY`], and so grows by this factor per round trip.
+const WINDOW_GAIN: u64 = 8;
+
+/// The memory that bundles in transit may take, with all their copies.
+#[derive(Clone, Copy)]
+pub struct TransferLimits {
+    /// What they get whatever else the party holds.
+    pub guaranteed_bytes: u64,
+    /// What the rest of the budget leaves.
+    pub available_bytes: u64,
+}
+
+impl Default for TransferLimits {
+    fn default() -> Self {
+        Self {
+            guaranteed_bytes: 0,
+            available_bytes: COPY_COUNT * MAX_MEMORY_BYTES,
+        }
+    }
+}
+
+impl TransferLimits {
+    /// Returns the limit for the sizes of all payloads.
+    pub(super) fn get_payload_bytes(self) -> u64 {
+        let size_bytes = self.available_bytes.max(self.guaranteed_bytes) / COPY_COUNT;
+        size_bytes.clamp(MIN_MEMORY_BYTES, MAX_MEMORY_BYTES)
+    }
+}
+
+/// Sizes the window by the rate at which ranges arrive. It covers a fixed time, so a longer queue does not widen it.
+#[derive(Default)]
+pub(super) struct ArrivalRate {
+    period_started_at: Timestamp,
+    period_bytes: u64,
+    peak_bytes: u64,
+}
+
+impl ArrivalRate {
+    pub(super) fn record_bytes(&mut self, now: Timestamp, size_bytes: u64) {
+        if now - self.period_started_at > RELAY_QUEUE_DELAY {
+            (self.period_started_at, self.period_bytes) = (now, 0);
+        }
+        self.period_bytes += size_bytes;
+        self.peak_bytes = self.peak_bytes.max(self.period_bytes);
+    }
+
+    /// Lowers the peak, so that it is forgotten after some seconds of calls.
+    pub(super) fn decay_peak(&mut self) {
+        self.peak_bytes -= self.peak_bytes.div_ceil(4);
+    }
+
+    pub(super) fn get_window_bytes(&self) -> u64 {
+        (WINDOW_GAIN * self.peak_bytes).clamp(MIN_WINDOW_BYTES, MAX_WINDOW_BYTES)
+    }
+}

@@ -1,0 +1,323 @@
+//! Grants keep a party's memory bounded, and no slow or absent sender keeps it from the others.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use quorate_api::transfer::timeouts::EVIDENCE_LIFETIME;
+
+use super::*;
+
+const NO_MEMORY: TransferLimits = TransferLimits {
+    guaranteed_bytes: 0,
+    available_bytes: 0,
+};
+const GATEWAY: PartyId = PartyId(5);
+
+/// Announces `range` to [`GATEWAY`], and returns whether it gets a grant at once.
+fn announce_range(network: &mut Network, index: u64, mut range: TransferRange) -> bool {
+    range.data = Bytes::new();
+    network.send_to_party(GATEWAY, index, range);
+    network.get_status(index).granted_bytes > 0
+}
+
+/// Sends `bytes` of the copy `index` to [`GATEWAY`], and returns the size of the prefix that it holds.
+fn send_partial_copy(
+    network: &mut Network,
+    (bank, index): (u16, u64),
+    bytes: Range<usize>,
+) -> usize {
+    let mut range = build_range(index);
+    (range.id.bank, range.offset) = (BankId(bank), bytes.start as u64);
+    range.data = range.data.slice(bytes);
+    network.send_to_party(GATEWAY, index, range);
+    network.get_status(index).received_bytes as usize
+}
+
+/// Announces `uploads` to their gateways, and sends each once it is granted, for `duration`.
+fn run_clients(
+    network: &mut Network,
+    mut uploads: BTreeMap<u64, (PartyId, TransferRange)>,
+    duration: Duration,
+) {
+    for (&index, (party, range)) in &uploads {
+        let mut query = range.clone();
+        query.data = Bytes::new();
+        network.send_to_party(*party, index, query);
+    }
+    for _ in 0..duration.as_millis() / 20 {
+        let granted = (network.statuses.iter()).filter(|(_, status)| status.granted_bytes > 0);
+        for index in Vec::from_iter(granted.map(|(index, _)| *index)) {
+            if let Some((party, range)) = uploads.remove(&index) {
+                network.send_to_party(party, index, range);
+            }
+        }
+        network.run_for(Duration::from_millis(20));
+    }
+}
+
+fn list_granted(network: &Network) -> Vec<u64> {
+    let granted = (network.statuses.iter()).filter(|(_, status)| status.granted_bytes > 0);
+    let indices = std::collections::BTreeSet::from_iter(granted.map(|(index, _)| *index));
+    indices.into_iter().collect()
+}
+
+#[test]
+fn clients_of_one_bank_get_grants_a_few_at_a_time() {
+    let mut network = Network::new(FAST_MBIT);
+    for index in 0..8 {
+        announce_range(&mut network, index, build_upload(20, index));
+    }
+    assert_eq!(list_granted(&network), [0, 1]);
+    network.send_to_party(GATEWAY, 0, build_upload(20, 0));
+    assert_eq!(list_granted(&network), [0, 1, 2]);
+    // Those two clients are frozen. A bank that has left a grant unused gets one at a time.
+    network.run_for(Duration::from_secs(4));
+    assert_eq!(list_granted(&network), [0, 1, 2, 3]);
+}
+
+#[test]
+fn receivers_without_memory_hold_back_a_sender_until_they_have_stored_its_bundles() {
+    const LIMIT_BYTES: u64 = 6 << 20;
+    let mut network = Network::new(FAST_MBIT);
+    for node in &mut network.nodes[1..] {
+        node.is_disk_blocked = true;
+        node.receiver.set_limits(TransferLimits {
+            available_bytes: LIMIT_BYTES,
+            ..NO_MEMORY
+        });
+    }
+    network.start_transfers(30);
+    network.run_for(Duration::from_secs(3));
+    let sent_bytes = network.nodes[0].sent_bytes;
+    network.run_for(Duration::from_secs(10));
+    assert_eq!(network.nodes[0].sent_bytes, sent_bytes);
+    (network.nodes.iter_mut()).for_each(|node| node.is_disk_blocked = false);
+    network.run_for(Duration::from_secs(3));
+    assert_eq!(network.list_saved_transfers().len(), 30);
+    for node in &network.nodes[1..] {
+        assert!((LIMIT_BYTES / 2..=LIMIT_BYTES).contains(&node.peak_buffered_bytes));
+    }
+}
+
+#[test]
+fn neighbours_without_memory_do_not_hold_up_a_bank() {
+    for bandwidth_mbit in [FAST_MBIT, 10] {
+        let mut network = Network::new(bandwidth_mbit);
+        for node in &mut network.nodes[1..=4] {
+            node.is_disk_blocked = true;
+            node.receiver.set_limits(NO_MEMORY);
+        }
+        network.start_transfers(10);
+        network.run_for(Duration::from_secs(8));
+        assert_eq!(
+            network.list_saved_transfers().len(),
+            10,
+            "{bandwidth_mbit} Mbit/s"
+        );
+    }
+}
+
+#[test]
+fn a_bank_that_announces_and_never_sends_delays_no_other() {
+    let mut network = Network::new(FAST_MBIT);
+    for index in 100..400 {
+        announce_range(&mut network, index, build_range(index));
+        announce_range(&mut network, index, build_upload(20, index));
+    }
+    for index in 0..5 {
+        assert!(announce_range(
+            &mut network,
+            index,
+            build_upload(21 + index as u16, index)
+        ));
+        network.send_to_party(GATEWAY, index, build_upload(21 + index as u16, index));
+        assert!(network.wait_until_saved(index) < 250);
+        network.run_for(Duration::from_secs(2));
+    }
+}
+
+#[test]
+fn frozen_senders_keep_the_memory_only_for_one_turn() {
+    let mut network = Network::new(FAST_MBIT);
+    network.nodes[5].receiver.set_limits(NO_MEMORY);
+    let send_prefixes = |network: &mut Network, indices: Range<u64>, bytes: Range<usize>| {
+        Vec::from_iter(
+            indices
+                .map(|index| send_partial_copy(network, (20 + index as u16, index), bytes.clone())),
+        )
+    };
+    assert_eq!(
+        send_prefixes(&mut network, 0..5, 0..100),
+        [100, 100, 100, 100, 0]
+    );
+    network.run_for(TURN_TIMEOUT + TURN_TIMEOUT / 10);
+    assert_eq!(send_prefixes(&mut network, 4..8, 0..100), [100; 4]);
+    // The first transfer keeps its prefix, and now waits for the others.
+    assert_eq!(send_prefixes(&mut network, 0..1, 100..200), [100]);
+    network.run_for(TURN_TIMEOUT + TURN_TIMEOUT / 10);
+    assert_eq!(send_prefixes(&mut network, 0..1, 100..200), [200]);
+}
+
+#[test]
+fn a_blocked_disk_at_the_own_party_does_not_delay_the_uploads_of_its_bank() {
+    for limit_bytes in [0, 6 << 20] {
+        let mut network = Network::new(FAST_MBIT);
+        network.nodes[0].is_disk_blocked = true;
+        network.nodes[0].receiver.set_limits(TransferLimits {
+            available_bytes: limit_bytes,
+            ..NO_MEMORY
+        });
+        for index in 0..20 {
+            network.send_from_client(index, build_upload(BANK.0, index));
+            assert!(
+                network.wait_until_saved(index) <= 400,
+                "limit_bytes={limit_bytes}, index={index}"
+            );
+        }
+        let max_bytes = limit_bytes.max(4 << 20);
+        assert!(network.nodes[0].peak_buffered_bytes <= max_bytes);
+        // A copy that the party has skipped can still be stored.
+        network.run_for(EVIDENCE_LIFETIME + TURN_TIMEOUT);
+        network.nodes[0].is_disk_blocked = false;
+        network.run_for(Duration::from_secs(1));
+        assert!(!network.nodes[0].stored_indices.contains(&19));
+        network.send_from_client(19, build_range(19));
+        assert!(network.nodes[0].stored_indices.contains(&19));
+    }
+}
+
+#[test]
+fn stalled_partial_bundles_are_evicted_only_beyond_the_memory_and_oldest_first() {
+    const PREFIX_BYTES: usize = 300_000;
+    // The least memory for copies holds three prefixes.
+    for (stalled_count, evicted_count) in [(1, 0), (5, 2)] {
+        let mut network = Network::new(FAST_MBIT);
+        network.nodes[5].receiver.set_limits(NO_MEMORY);
+        for index in 0..stalled_count {
+            send_partial_copy(&mut network, (20 + index as u16, index), 0..PREFIX_BYTES);
+            network.run_for(TURN_TIMEOUT);
+        }
+        network.run_for(EVIDENCE_LIFETIME);
+        for index in 0..stalled_count {
+            let expected_bytes = usize::from(index >= evicted_count) * PREFIX_BYTES;
+            assert_eq!(
+                send_partial_copy(&mut network, (20 + index as u16, index), 0..0),
+                expected_bytes
+            );
+        }
+    }
+}
+
+#[test]
+fn a_partial_bundle_whose_sender_waits_for_a_grant_is_not_evicted() {
+    const PREFIX_BYTES: usize = 300_000;
+    let mut network = Network::new(FAST_MBIT);
+    for index in 0..21 {
+        send_partial_copy(&mut network, (20 + index as u16, index), 0..PREFIX_BYTES);
+    }
+    // Unwritten copies take all the memory.
+    network.nodes[5].is_disk_blocked = true;
+    for index in 100..104 {
+        let mut range = build_range(index);
+        range.id.bank = BankId(index as u16);
+        network.send_to_party(GATEWAY, index, range);
+    }
+    network.nodes[5].receiver.set_limits(NO_MEMORY);
+    network.run_for(TURN_TIMEOUT + TURN_TIMEOUT / 10);
+    for _ in 0..20 {
+        for index in 0..21 {
+            let bytes = PREFIX_BYTES..PREFIX_BYTES + 100;
+            assert_eq!(
+                send_partial_copy(&mut network, (20 + index as u16, index), bytes),
+                PREFIX_BYTES
+            );
+        }
+        network.run_for(Duration::from_secs(1));
+    }
+}
+
+#[test]
+fn the_memory_does_not_grow_with_the_number_of_banks_and_no_byte_is_sent_twice() {
+    const LIMITS: TransferLimits = TransferLimits {
+        guaranteed_bytes: 0,
+        available_bytes: 24 * PART_BYTES as u64,
+    };
+    for stopped_count in [0, 4] {
+        let mut network = Network::new(FAST_MBIT);
+        (network.nodes.iter_mut()).for_each(|node| node.receiver.set_limits(LIMITS));
+        (network.nodes[..stopped_count].iter_mut()).for_each(|node| node.is_frozen = true);
+        let uploads = (PARTY_COUNT..BANK_COUNT).map(|bank| {
+            let gateway = PartyId((stopped_count + bank % (PARTY_COUNT - stopped_count)) as u8);
+            (
+                bank as u64,
+                (gateway, build_upload(bank as u16, bank as u64)),
+            )
+        });
+        run_clients(&mut network, uploads.collect(), Duration::from_secs(10));
+        assert_eq!(
+            network.list_saved_transfers().len(),
+            BANK_COUNT - PARTY_COUNT,
+            "{stopped_count}"
+        );
+        for node in &network.nodes[stopped_count..] {
+            assert!(
+                node.peak_buffered_bytes <= LIMITS.available_bytes,
+                "{}",
+                node.peak_buffered_bytes
+            );
+            assert!(node.received_bytes <= (BANK_COUNT - PARTY_COUNT) * PART_BYTES);
+        }
+    }
+}
+
+#[test]
+fn a_copy_to_store_waits_neither_for_uploads_nor_for_withdrawn_copies() {
+    let mut network = Network::new(FAST_MBIT);
+    network.nodes[5].receiver.set_limits(NO_MEMORY);
+    let granted_count = (20..30)
+        .filter(|&bank| announce_range(&mut network, bank.into(), build_upload(bank, bank.into())))
+        .count();
+    assert_eq!(granted_count, 2);
+    let mut withdrawal = build_upload(22, 22);
+    withdrawal.purpose = Purpose::Withdraw;
+    announce_range(&mut network, 22, withdrawal);
+    assert!(announce_range(&mut network, 40, build_range(40)));
+    network.run_for(TURN_TIMEOUT + TURN_TIMEOUT / 10);
+    let granted = list_granted(&network);
+    assert!(granted.len() == 5 && !granted.contains(&22), "{granted:?}");
+}
+
+#[test]
+fn slow_banks_leave_the_memory_to_the_others() {
+    let mut network = Network::new(FAST_MBIT);
+    network.nodes[5].receiver.set_limits(NO_MEMORY);
+    let mut offsets = [0; 12];
+    for _ in 0..10 {
+        for (bank, offset) in (20..).zip(&mut offsets) {
+            *offset = send_partial_copy(&mut network, (bank, bank.into()), *offset..*offset + 1);
+        }
+        network.run_for(Duration::from_secs(1));
+    }
+    assert!(offsets.iter().all(|&offset| offset > 0), "{offsets:?}");
+}
+
+#[test]
+fn the_largest_inputs_of_all_banks_stay_within_the_budget_and_delay_no_small_one() {
+    const LIMITS: TransferLimits = TransferLimits {
+        guaranteed_bytes: 120 << 20,
+        available_bytes: 900 << 20,
+    };
+    /// The upload of the largest input of a program.
+    const LARGE_BYTES: u64 = 120 << 20;
+    let mut network = Network::new(FAST_MBIT);
+    network.nodes[5].receiver.set_limits(LIMITS);
+    for bank in 20..31 {
+        let mut range = build_range(bank.into());
+        (range.id.bank, range.size_bytes) = (BankId(bank), LARGE_BYTES);
+        range.data.truncate(100);
+        network.send_to_party(GATEWAY, 100 + u64::from(bank), range);
+    }
+    let admitted = (120..131).filter(|&index| network.get_status(index).received_bytes > 0);
+    assert!((1..=LIMITS.available_bytes / (2 * LARGE_BYTES)).contains(&(admitted.count() as u64)));
+    assert_eq!(send_partial_copy(&mut network, (40, 40), 0..100), 100);
+}
