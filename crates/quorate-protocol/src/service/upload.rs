@@ -53,6 +53,8 @@ use crate::runs::Resources;
 /// Uploads wait while this many bytes wait for verification or for the disk.
 const MAX_BUFFERED_BYTES: usize = 256 << 20;
 const MAX_BUFFERED_UPLOAD_COUNT: usize = 4096;
+/// The period of the passes over all open jobs and all announced copies.
+const SCAN_INTERVAL: Duration = Duration::from_millis(100);
 /// How long a program and a counterparty list are kept without a job that names them.
 const CREATION_PIN_DURATION: Duration = Duration::from_secs(3600);
 
@@ -95,6 +97,7 @@ pub(crate) struct Uploads {
     list_prefetch: ListPrefetch,
     list_uploads: ListUploads,
     link_reservation: LinkReservation,
+    next_scan_at: Timestamp,
 }
 
 impl Uploads {
@@ -110,6 +113,7 @@ impl Uploads {
             list_prefetch: ListPrefetch::default(),
             list_uploads: ListUploads::default(),
             link_reservation: LinkReservation::default(),
+            next_scan_at: Timestamp::default(),
         }
     }
 
@@ -237,17 +241,11 @@ impl Uploads {
             (resources.directory.get_job(&id.job)).is_some_and(|job| is_closed_to(job, id.header))
         });
         self.start_tasks(context, resources);
-        let lists = (resources.directory.iter_open_jobs())
-            .filter_map(|(_, job)| job.instance.get_specification().counterparties)
-            .map(|list| list.digest);
-        let missing = (BTreeSet::from_iter(lists).into_iter())
-            .flat_map(|list| resources.content.iter_list_blobs(list))
-            .filter(|&list| !resources.content.is_durable(list))
-            .collect();
-        let prefetch = &mut self.list_prefetch;
-        for list in prefetch.update_lists(context.now, missing) {
-            resources.content.load_blob(context, list, CLIENT_PRIORITY);
+        if context.now >= self.next_scan_at {
+            self.next_scan_at = context.now + SCAN_INTERVAL;
+            self.steer_fetches(context, resources);
         }
+        let prefetch = &mut self.list_prefetch;
         prefetch.record_fetched_bytes(context.now, resources.content.get_fetched_bytes());
         let is_list_slow =
             prefetch.needs_link(context.now, |list| resources.content.is_fetching(list));
@@ -266,6 +264,23 @@ impl Uploads {
             resources.engine.release_link(context);
         }
         (resources.content).set_slow_link_until(self.link_reservation.get_slow_link_end());
+    }
+
+    /// Holds back the repair of the inputs that are on their way, and fetches the missing lists of open jobs.
+    fn steer_fetches(&mut self, context: &mut Context, resources: &mut Resources) {
+        for id in self.transfers.iter_expected_copies(context) {
+            (resources.content).postpone_repair(id.header, context.now + 2 * SCAN_INTERVAL);
+        }
+        let lists = (resources.directory.iter_open_jobs())
+            .filter_map(|(_, job)| job.instance.get_specification().counterparties)
+            .map(|list| list.digest);
+        let missing = (BTreeSet::from_iter(lists).into_iter())
+            .flat_map(|list| resources.content.iter_list_blobs(list))
+            .filter(|&list| !resources.content.is_durable(list))
+            .collect();
+        for list in self.list_prefetch.update_lists(context.now, missing) {
+            resources.content.load_blob(context, list, CLIENT_PRIORITY);
+        }
     }
 
     /// Starts to verify the copies and to split the uploads that have arrived.

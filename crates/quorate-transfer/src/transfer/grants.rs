@@ -5,7 +5,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use quorate_api::transfer::Rank;
-use quorate_api::transfer::timeouts::{EVIDENCE_LIFETIME, TURN_TIMEOUT};
+use quorate_api::transfer::timeouts::{EVIDENCE_LIFETIME, QUERY_INTERVAL, TURN_TIMEOUT};
 use quorate_types::time::Timestamp;
 
 /// No grant is smaller, unless it completes its transfer.
@@ -325,6 +325,25 @@ impl<Source: Copy + Ord> GrantQueue<Source> {
     pub(super) fn iter_active_ranks(&self) -> impl Iterator<Item = Rank> {
         let entries = (self.entries.iter()).filter(|(_, entry)| entry.state != State::Idle);
         entries.map(|(&rank, _)| rank)
+    }
+
+    /// Returns the transfers that wait only for this queue or are arriving in good time, with their sources.
+    pub(super) fn iter_expected_ranks(
+        &self,
+        now: Timestamp,
+    ) -> impl Iterator<Item = (Rank, Source)> {
+        let is_expected = move |entry: &Entry<Source>| match entry.state {
+            State::Waiting => (self.sources.get(&entry.source))
+                .is_none_or(|source| source.outstanding_bytes == 0 || source.recent_bytes > 0),
+            State::Admitted(_) => now - entry.active_at < QUERY_INTERVAL,
+            State::Held => true,
+            State::Idle | State::Slow => false,
+        };
+        let entries = self
+            .entries
+            .iter()
+            .filter(move |(_, entry)| is_expected(entry));
+        entries.map(|(&rank, entry)| (rank, entry.source))
     }
 
     pub(super) fn count_entries(&self) -> usize {

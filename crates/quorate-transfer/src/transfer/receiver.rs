@@ -128,9 +128,15 @@ impl Receiver {
         self.receiving_until > self.next_sweep_at
     }
 
-    /// Returns the transfers whose copies are announced or arriving, and so need no repair.
-    pub fn iter_announced_copies(&self) -> impl Iterator<Item = &TransferId> {
-        (self.queues[COPIES].iter_active_ranks()).map(|rank| &self.transfers[&rank].id)
+    /// Returns the transfers whose copies a responsive party has announced or is sending, and that so need no repair.
+    pub fn iter_expected_copies(
+        &self,
+        context: &Context,
+    ) -> impl Iterator<Item = &TransferId> + use<'_> {
+        let parties = context.get_responsive_parties();
+        (self.queues[COPIES].iter_expected_ranks(context.now))
+            .filter(move |(_, source)| matches!(source, Source::Peer(party) if parties.contains(*party)))
+            .map(|(rank, _)| &self.transfers[&rank].id)
     }
 
     /// Takes the next task.
