@@ -1,7 +1,8 @@
 //! Measures a sender's uplink from the answers to its ranges.
 //!
 //! A range has left the link one idle round trip before its answer arrives. So any run of answered ranges gives a
-//! lower bound on the rate, which no burst after a freeze or a retransmission can inflate.
+//! lower bound on the rate, which no burst after a freeze or a retransmission can inflate. The receiver's clock removes
+//! the delay of the answer from that bound, because a slow link's other direction is often congested too.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -9,9 +10,10 @@ use std::time::Duration;
 use quorate_types::ids::{PartyId, PartySet};
 use quorate_types::time::{TICK_INTERVAL, Timestamp};
 
+use super::message::TransferStatus;
 use super::timeouts::{
-    COPY_QUEUE_DELAY, EVIDENCE_LIFETIME, MEASUREMENT_ERROR, RELAY_QUEUE_DELAY, REPORT_INTERVAL,
-    TURN_TIMEOUT,
+    COPY_QUEUE_DELAY, EVIDENCE_LIFETIME, IDLE_LIFETIME, MEASUREMENT_ERROR, QUERY_INTERVAL,
+    RELAY_QUEUE_DELAY, REPORT_INTERVAL,
 };
 
 /// Rates are in bytes per second.
@@ -68,8 +70,46 @@ struct Delivery {
 struct Path {
     flights: VecDeque<Flight>,
     in_flight_bytes: u64,
-    /// The shortest round trip since the link was idle.
-    round_trip_time: Option<Duration>,
+    /// The shortest round trips of the previous and of the current [`IDLE_LIFETIME`]. A longer one would overstate the rate.
+    min_round_trip_times: [Option<Duration>; 2],
+    round_trip_time: Duration,
+    /// The latest that the receiver's clock has been when an answer arrived, relative to this one.
+    clock_offset_us: Option<i64>,
+}
+
+impl Path {
+    fn get_min_round_trip_time(&self) -> Duration {
+        let times = self.min_round_trip_times.into_iter().flatten();
+        times.min().unwrap_or_default()
+    }
+
+    fn record_round_trip_time(&mut self, time: Duration) {
+        let current = &mut self.min_round_trip_times[1];
+        *current = Some(current.unwrap_or(time).min(time));
+    }
+
+    /// Returns an upper bound on how long a range has waited. It was `sent_at`, and arrived at the receiver's `remote_time`.
+    fn measure_delay(
+        &mut self,
+        now: Timestamp,
+        sent_at: Timestamp,
+        remote_time: Timestamp,
+    ) -> Duration {
+        let offset_us = remote_time.0.wrapping_sub(now.0).cast_signed();
+        let excess = (now - sent_at).saturating_sub(self.get_min_round_trip_time());
+        let answer_delay_us = self
+            .clock_offset_us
+            .map(|best_us| best_us.saturating_sub(offset_us));
+        let answer_delay = answer_delay_us.and_then(|time_us| time_us.try_into().ok());
+        // A longer delay of the answer than of the round trip means that the receiver has restarted.
+        match answer_delay.map(Duration::from_micros) {
+            Some(delay) if delay <= excess + MEASUREMENT_ERROR => excess.saturating_sub(delay),
+            _ => {
+                self.clock_offset_us = Some(offset_us);
+                excess
+            }
+        }
+    }
 }
 
 /// What a period of activity has shown.
@@ -83,6 +123,10 @@ struct Estimate {
     is_fast: bool,
     /// Whether a needed range has waited in a queue since the rate was last above [`SLOW_RATE`].
     has_queue: bool,
+    /// Whether the last range has waited for much longer than [`RELAY_QUEUE_DELAY`].
+    has_long_queue: bool,
+    /// When the link has carried all ranges, at its rate.
+    drained_at: Timestamp,
 }
 
 #[derive(Default)]
@@ -99,6 +143,7 @@ pub(super) struct Link {
     estimate: Estimate,
     /// The bytes that occupied the window at the last tick.
     backlog_bytes: u64,
+    round_trip_period_started_at: Timestamp,
     active_at: Timestamp,
     observed_at: Timestamp,
     /// The end of this process's last freeze, during which answers were not read.
@@ -140,10 +185,14 @@ impl Link {
         (self.get_rate() * duration.as_secs_f64()) as u64
     }
 
+    /// Returns the round trip to `party`, without the queue that an upload keeps.
     pub(super) fn get_round_trip_time(&self, party: PartyId) -> Duration {
-        let path = self.paths.get(party.to_index());
-        path.and_then(|path| path.round_trip_time)
-            .unwrap_or_default()
+        self.paths
+            .get(party.to_index())
+            .map_or(Duration::ZERO, |path| {
+                let time = path.round_trip_time.saturating_sub(2 * RELAY_QUEUE_DELAY);
+                time.max(path.get_min_round_trip_time())
+            })
     }
 
     pub(super) fn get_in_flight_bytes(&self, party: PartyId) -> u64 {
@@ -156,8 +205,21 @@ impl Link {
         parties.map(|party| self.get_in_flight_bytes(party)).sum()
     }
 
+    /// Returns whether a further range may leave for `relay`, behind `in_flight_bytes`. While answers are late, ranges
+    /// continue at the measured rate.
+    pub(super) fn has_room(&self, now: Timestamp, relay: PartyId, in_flight_bytes: u64) -> bool {
+        let is_paced = self.is_slow()
+            && !self.estimate.has_long_queue
+            && self.estimate.drained_at < now + 2 * TICK_INTERVAL
+            && self.get_in_flight_bytes(relay)
+                < self.compute_capacity(self.get_round_trip_time(relay) + QUERY_INTERVAL);
+        is_paced
+            || (!self.late_parties.contains(relay)
+                && in_flight_bytes < self.compute_relay_window(relay))
+    }
+
     /// Returns the window for an upload to `relay`. It grows by at most a factor of three per round trip.
-    pub(super) fn compute_relay_window(&self, relay: PartyId) -> u64 {
+    fn compute_relay_window(&self, relay: PartyId) -> u64 {
         let confirmed_bytes = self.estimate.confirmed_bytes;
         if confirmed_bytes < FIRST_FLIGHT_BYTES {
             return FIRST_FLIGHT_BYTES + 2 * PROBE_BYTES as u64;
@@ -213,6 +275,10 @@ impl Link {
     ) {
         if size_bytes > 0 {
             self.active_at = now;
+            let duration =
+                Duration::from_secs_f64(size_bytes as f64 / self.get_rate().max(MIN_RATE));
+            let drained_at = &mut self.estimate.drained_at;
+            *drained_at = (*drained_at).clamp(now, now + RELAY_QUEUE_DELAY) + duration;
         }
         let path = self.get_path(party);
         path.in_flight_bytes += size_bytes;
@@ -234,17 +300,18 @@ impl Link {
         path.in_flight_bytes < previous_bytes
     }
 
-    /// Records the answer to the range `sequence`. Only one that `is_needed` for a quorum can lower the rate,
+    /// Records the answer to a range. Only one that `is_needed` for a quorum can lower the rate,
     /// since the last spare copies measure the slowest receivers.
     pub(super) fn record_answer(
         &mut self,
         now: Timestamp,
         party: PartyId,
-        sequence: u64,
+        status: &TransferStatus,
         is_needed: bool,
     ) {
         let path = self.get_path(party);
-        let Ok(index) = (path.flights).binary_search_by_key(&sequence, |flight| flight.sequence)
+        let Ok(index) =
+            (path.flights).binary_search_by_key(&status.sequence, |flight| flight.sequence)
         else {
             return;
         };
@@ -255,12 +322,15 @@ impl Link {
         } = path.flights[index];
         let flights = path.flights.drain(..=index);
         path.in_flight_bytes -= flights.map(|flight| flight.size_bytes).sum::<u64>();
-        let elapsed = now - sent_at;
-        let round_trip_time = path.round_trip_time.unwrap_or(elapsed).min(elapsed);
-        path.round_trip_time = Some(round_trip_time);
+        // The known round trip was too long, so this range must not prove a high rate.
+        let is_outdated = now - sent_at + MEASUREMENT_ERROR < path.get_min_round_trip_time();
+        path.record_round_trip_time(now - sent_at);
+        let delay = path.measure_delay(now, sent_at, status.time);
         self.classify_party(now, party);
         if size_bytes > 0 {
-            let delay = elapsed - round_trip_time;
+            let delay = delay.max(u32::from(is_outdated) * RELAY_QUEUE_DELAY / 2);
+            self.estimate.has_long_queue =
+                delay > 2 * (RELAY_QUEUE_DELAY + self.peers.queueing_delay);
             let has_waited = delay > RELAY_QUEUE_DELAY / 2 + 2 * self.peers.queueing_delay
                 && sent_at >= self.resumed_at;
             let delivery = Delivery {
@@ -299,13 +369,17 @@ impl Link {
 
     /// Applies `peers`, and finds the late ones. Returns true if the link has stopped being fast without any answer.
     pub(super) fn handle_tick(&mut self, now: Timestamp, peers: Peers) -> bool {
-        let is_idle = now - self.active_at > TURN_TIMEOUT;
+        if now - self.round_trip_period_started_at > IDLE_LIFETIME {
+            self.round_trip_period_started_at = now;
+            for path in &mut self.paths {
+                path.min_round_trip_times = [path.min_round_trip_times[1], None];
+                path.clock_offset_us = None;
+            }
+        }
         for &(party, time) in &peers.round_trip_times {
             let path = self.get_path(party);
-            // The sender's own queue lengthens the current round trip, but by less than a window.
-            let is_valid = |&known: &Duration| !is_idle && time < known + COPY_QUEUE_DELAY;
-            let known_time = path.round_trip_time.filter(is_valid).unwrap_or(time);
-            path.round_trip_time = Some(known_time.min(time));
+            path.round_trip_time = time;
+            path.record_round_trip_time(time);
         }
         self.reachable_parties = (peers.round_trip_times.iter().map(|entry| entry.0)).collect();
         (self.peers, self.backlog_bytes) = (peers, self.sum_in_flight_bytes());
@@ -321,30 +395,41 @@ impl Link {
         has_collapsed
     }
 
+    /// Returns whether the link is slow, or whether nothing but a slow link explains the missing answers.
+    pub(super) fn is_probably_slow(&self, now: Timestamp) -> bool {
+        let is_overdue = |path: &&Path| {
+            path.flights.front().is_some_and(|flight| {
+                now - flight.sent_at.max(self.resumed_at)
+                    > path.get_min_round_trip_time() + REPORT_INTERVAL
+            })
+        };
+        self.is_slow()
+            || (self.peers.is_congested && !self.is_fast())
+            || (!self.is_measured() && self.paths.iter().filter(is_overdue).count() > 1)
+    }
+
     fn classify_party(&mut self, now: Timestamp, party: PartyId) {
         let rate = match self.is_measured() {
             true => self.get_rate(),
             false => MIN_RATE,
         };
         let round_trip_time = self.get_round_trip_time(party) + 2 * self.peers.queueing_delay;
-        let oldest = self.paths[party.to_index()].flights.front();
-        let (elapsed, queue_time) = oldest.map_or_else(Default::default, |flight| {
+        let (mut is_late, mut is_silent) = (false, false);
+        if let Some(oldest) = self.paths[party.to_index()].flights.front() {
+            let excess =
+                (now - oldest.sent_at.max(self.resumed_at)).saturating_sub(round_trip_time);
+            let compute_time = |size_bytes| Duration::from_secs_f64(size_bytes as f64 / rate);
+            is_late = excess > compute_time(oldest.backlog_bytes) + RELAY_QUEUE_DELAY;
             // The connections share the link, so later ranges for other parties delay this one too.
-            let backlog_bytes = flight.backlog_bytes.max(self.backlog_bytes);
-            let queue_time = Duration::from_secs_f64(backlog_bytes as f64 / rate);
-            (now - flight.sent_at.max(self.resumed_at), queue_time)
-        });
-        let excess = elapsed.saturating_sub(round_trip_time + queue_time);
-        let late_limit = match self.peers.is_congested {
-            true => Duration::MAX,
-            false => RELAY_QUEUE_DELAY,
-        };
-        for (parties, limit) in [
-            (&mut self.late_parties, late_limit),
-            (&mut self.silent_parties, REPORT_INTERVAL + queue_time),
+            let queue_time = compute_time(oldest.backlog_bytes.max(self.backlog_bytes));
+            is_silent = excess > 2 * queue_time + REPORT_INTERVAL;
+        }
+        for (parties, is_member) in [
+            (&mut self.late_parties, is_late && !self.peers.is_congested),
+            (&mut self.silent_parties, is_silent),
         ] {
             *parties = parties.without_party(party);
-            if excess > limit {
+            if is_member {
                 parties.insert(party);
             }
         }

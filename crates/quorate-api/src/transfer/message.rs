@@ -5,6 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use quorate_types::identity::Signature;
 use quorate_types::ids::{BankId, Digest, PartyId};
+use quorate_types::time::Timestamp;
 use serde::{Deserialize, Serialize};
 
 use crate::client_frame::deserialize_blob;
@@ -98,6 +99,8 @@ pub struct TransferStatus {
     pub purpose: Purpose,
     /// The [`TransferRange::sequence`] that this answers, or 0.
     pub sequence: u64,
+    /// The receiver's monotonic time, by which the sender tells its own queue from a late answer.
+    pub time: Timestamp,
     /// The size of the prefix that has arrived.
     pub received_bytes: u64,
     /// The size of the prefix that the sender may send.

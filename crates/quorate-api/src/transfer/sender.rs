@@ -120,7 +120,7 @@ pub struct Sender {
     transfers: BTreeMap<Rank, Outgoing>,
     ranks: BTreeMap<TransferId, Rank>,
     backlog: Backlog,
-    /// The relays that have failed, with the time, and whether they have answered meanwhile.
+    /// The relays that have failed, with the time, and whether they have declared themselves unfit.
     failed_relays: BTreeMap<PartyId, (Timestamp, bool)>,
     /// The parties whose last status had [`TransferStatus::is_uplink_slow`].
     slow_parties: PartySet,
@@ -230,7 +230,7 @@ impl Sender {
     /// Returns whether the own bank's bundles fill a slow link.
     pub fn is_link_saturated(&self, now: Timestamp) -> bool {
         let link = &self.wire.link;
-        (link.is_slow() || (link.peers.is_congested && !link.is_fast()))
+        link.is_probably_slow(now)
             && self.own_wait.is_some_and(|(started_at, ended_at)| {
                 ended_at - started_at >= 2 * RELAY_QUEUE_DELAY
                     && now - ended_at.max(link.resumed_at) < QUERY_INTERVAL
@@ -274,7 +274,7 @@ impl Sender {
     ) {
         self.wire.link.observe_time(now);
         let is_needed = status.purpose == Purpose::Measure || self.is_undecided(id);
-        (self.wire.link).record_answer(now, party, status.sequence, is_needed);
+        (self.wire.link).record_answer(now, party, status, is_needed);
         self.slow_parties = self.slow_parties.without_party(party);
         if status.is_uplink_slow {
             self.slow_parties.insert(party);

@@ -53,6 +53,8 @@ use crate::runs::Resources;
 /// Uploads wait while this many bytes wait for verification or for the disk.
 const MAX_BUFFERED_BYTES: usize = 256 << 20;
 const MAX_BUFFERED_UPLOAD_COUNT: usize = 4096;
+/// Splitting this much takes less time than a task waits for a thread.
+const MAX_INLINE_SPLIT_BYTES: usize = 512 << 10;
 /// The period of the passes over all open jobs and all announced copies.
 const SCAN_INTERVAL: Duration = Duration::from_millis(100);
 /// How long a program and a counterparty list are kept without a job that names them.
@@ -293,9 +295,14 @@ impl Uploads {
                 },
                 Task::Split(id, upload) => {
                     let party_count = self.roster.get_parties().len();
-                    context.outbox.spawn_task(CLIENT_PRIORITY, move || {
-                        ServiceOutput::Copies(id, BundleData::split_payload(upload, party_count))
-                    });
+                    let is_small = upload.len() <= MAX_INLINE_SPLIT_BYTES;
+                    let split_upload = move || BundleData::split_payload(upload, party_count);
+                    match is_small {
+                        true => self.transfers.handle_copies(context, &id, split_upload()),
+                        false => (context.outbox).spawn_task(CLIENT_PRIORITY, move || {
+                            ServiceOutput::Copies(id, split_upload())
+                        }),
+                    }
                 }
             }
         }

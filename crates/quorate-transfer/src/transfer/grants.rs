@@ -243,7 +243,7 @@ impl<Source: Copy + Ord> GrantQueue<Source> {
                     if !entry.is_arriving() {
                         entry.state = State::Admitted(now);
                     }
-                    let end = entry.granted_bytes + room_bytes.max(MIN_GRANT_BYTES);
+                    let end = (entry.granted_bytes).saturating_add(room_bytes.max(MIN_GRANT_BYTES));
                     (entry.granted_bytes, entry.active_at) = (end.min(entry.size_bytes), now);
                 });
                 ranks.push(rank);

@@ -6,7 +6,7 @@ use quorate_types::time::Timestamp;
 /// A bundle is in memory as its payload, and unpacked until it is written.
 pub(super) const COPY_COUNT: u64 = 2;
 /// With less, small bundles would leave even a slow link idle between their receipts.
-const MIN_MEMORY_BYTES: u64 = 2 << 20;
+const MIN_MEMORY_BYTES: u64 = 1 << 20;
 const MAX_MEMORY_BYTES: u64 = 512 << 20;
 /// What a party grants before it has seen anything arrive.
 pub(super) const MIN_WINDOW_BYTES: u64 = 2 << 20;

@@ -603,6 +603,7 @@ impl Receiver {
         let granted_bytes = self.queues[select_queue(rank, purpose)].get_granted_bytes(rank);
         TransferStatus {
             purpose,
+            time: context.now,
             received_bytes,
             granted_bytes: granted_bytes.max(received_bytes),
             is_uplink_slow: self.sender.is_link_slow(),

@@ -196,6 +196,7 @@ fn a_congested_downlink_causes_no_change_of_the_forwarder() {
 #[test]
 fn a_lone_upload_waits_for_no_grant() {
     let mut network = Network::new(FAST_MBIT);
+    network.run_for(Duration::from_millis(20));
     network.start_transfers(1);
     // One round trip to the nearest peer measures the link. The sixth peer is 50 ms away, and ten copies take 28 ms.
     let duration_ms = network.wait_until_saved(0);

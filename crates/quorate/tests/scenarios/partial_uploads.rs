@@ -223,6 +223,8 @@ async fn reserve_without_bundle(cluster: &Cluster, job: &Job, amount: i64) {
         restrict_uploads(cluster, 0..1, sleep_seconds(1))
     );
     assert_eq!(outcome.unwrap_err().get_exit_status(), 3);
+    // The copies of the client's last attempt end with the processes.
+    cluster.lock_world().packets.clear();
     cluster.lock_world().wipe_disk(0);
     cluster.start_parties(0..4);
     set_disks_full(cluster, 1..4, false);

@@ -45,6 +45,16 @@ impl Sender {
         if transfer.copies.is_empty() && status.granted_bytes == 0 && stream.sent_bytes == 0 {
             stream.query_at = now + 2 * MAX_INTERVAL;
         }
+        // The silence of a relay that has the whole upload was a false alarm.
+        if added_bytes > 0
+            && stream.is_confirmed()
+            && !transfer.copies.is_empty()
+            && !transfer
+                .get_upload_stream()
+                .is_some_and(|(_, stream)| stream.is_confirmed())
+        {
+            transfer.delegate_upload(now, party, 0);
+        }
         if let Some(report) = status.forwarding
             && let Some(delegation) = &mut transfer.delegation
             && delegation.party == party
@@ -96,8 +106,7 @@ impl Sender {
                 continue;
             }
             tracing::debug!(%party, is_unfit, is_silent, is_stuck, "an upload leaves its relay");
-            self.failed_relays
-                .insert(party, (now, is_unfit || is_stuck));
+            self.failed_relays.insert(party, (now, is_unfit));
             (transfer.delegation, transfer.failure_count) = (None, transfer.failure_count + 1);
             if is_unfit || is_stuck {
                 transfer.upload_streams.remove(&party);
@@ -117,7 +126,7 @@ impl Sender {
         let is_open = |transfer: &&Outgoing| has_choice(transfer) && !transfer.is_direct;
         let is_alone = self.transfers.values().filter(is_open).nth(1).is_none();
         let is_fast = link.is_proven_fast() || (link.is_fast() && is_alone);
-        // Silence does not count, since the sender's own link may cause it, and would carry the copies far slower.
+        // A timeout does not count, since the sender's own link may cause it, and would carry the copies far slower.
         let unfit_relays = self
             .failed_relays
             .values()
@@ -183,7 +192,7 @@ impl Sender {
         queue.sort_unstable();
         let allowance_bytes = self.get_unscheduled_bytes();
         // A relay that keeps one upload waiting gets no further one.
-        let mut busy_parties = self.wire.link.late_parties;
+        let (mut busy_parties, mut is_late) = (self.wire.link.late_parties, false);
         for (index, &(.., rank)) in queue.iter().enumerate() {
             let Some(transfer) = self.transfers.get_mut(&rank) else {
                 continue;
@@ -196,14 +205,15 @@ impl Sender {
             };
             let delegate = transfer.delegation.as_ref().map(|entry| entry.party);
             let Some(party) = delegate.or_else(|| select_relay(link, transfer, excluded)) else {
+                is_late = !link.late_parties.is_empty();
                 continue;
             };
-            if link.late_parties.contains(party) {
+            if !link.has_room(now, party, self.wire.in_flight_bytes) {
+                match link.late_parties.contains(party) {
+                    true => is_late = true,
+                    false => return true,
+                }
                 continue;
-            }
-            let window_bytes = link.compute_relay_window(party);
-            if self.wire.in_flight_bytes >= window_bytes {
-                return true;
             }
             if delegate.is_none() {
                 // A relay whose own bank needs its link grants nothing, and gets only the first flight.
@@ -220,7 +230,9 @@ impl Sender {
             let Some(stream) = transfer.upload_streams.get_mut(&party) else {
                 continue;
             };
-            while stream.is_sendable() && self.wire.in_flight_bytes < window_bytes {
+            while stream.is_sendable()
+                && (self.wire.link).has_room(now, party, self.wire.in_flight_bytes)
+            {
                 let max_bytes = self.wire.link.compute_range_bytes(stream.sent_bytes);
                 let range = TransferRange {
                     has_successors: index + 1 < queue.len(),
@@ -228,7 +240,7 @@ impl Sender {
                 };
                 self.wire.send_range(now, party, rank.serial_number, range);
             }
-            let is_waiting = stream.is_sendable();
+            let is_waiting = stream.is_sendable() && !self.wire.link.late_parties.contains(party);
             if stream.get_unsent_bytes() > 0 {
                 busy_parties.insert(party);
             }
@@ -237,7 +249,7 @@ impl Sender {
                 return true;
             }
         }
-        false
+        is_late
     }
 }
 

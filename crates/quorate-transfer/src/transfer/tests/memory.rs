@@ -7,8 +7,9 @@ use quorate_api::transfer::timeouts::EVIDENCE_LIFETIME;
 
 use super::*;
 
-const NO_MEMORY: TransferLimits = TransferLimits {
-    guaranteed_bytes: 0,
+/// Holds four copies and two uploads.
+const SMALL_LIMITS: TransferLimits = TransferLimits {
+    guaranteed_bytes: 4 << 20,
     available_bytes: 0,
 };
 const GATEWAY: PartyId = PartyId(5);
@@ -83,7 +84,7 @@ fn receivers_without_memory_hold_back_a_sender_until_they_have_stored_its_bundle
         node.is_disk_blocked = true;
         node.receiver.set_limits(TransferLimits {
             available_bytes: LIMIT_BYTES,
-            ..NO_MEMORY
+            ..SMALL_LIMITS
         });
     }
     network.start_transfers(30);
@@ -105,7 +106,7 @@ fn neighbours_without_memory_do_not_hold_up_a_bank() {
         let mut network = Network::new(bandwidth_mbit);
         for node in &mut network.nodes[1..=4] {
             node.is_disk_blocked = true;
-            node.receiver.set_limits(NO_MEMORY);
+            node.receiver.set_limits(SMALL_LIMITS);
         }
         network.start_transfers(10);
         network.run_for(Duration::from_secs(8));
@@ -139,7 +140,7 @@ fn a_bank_that_announces_and_never_sends_delays_no_other() {
 #[test]
 fn frozen_senders_keep_the_memory_only_for_one_turn() {
     let mut network = Network::new(FAST_MBIT);
-    network.nodes[5].receiver.set_limits(NO_MEMORY);
+    network.nodes[5].receiver.set_limits(SMALL_LIMITS);
     let send_prefixes = |network: &mut Network, indices: Range<u64>, bytes: Range<usize>| {
         Vec::from_iter(
             indices
@@ -165,7 +166,7 @@ fn a_blocked_disk_at_the_own_party_does_not_delay_the_uploads_of_its_bank() {
         network.nodes[0].is_disk_blocked = true;
         network.nodes[0].receiver.set_limits(TransferLimits {
             available_bytes: limit_bytes,
-            ..NO_MEMORY
+            ..SMALL_LIMITS
         });
         for index in 0..20 {
             network.send_from_client(index, build_upload(BANK.0, index));
@@ -189,10 +190,10 @@ fn a_blocked_disk_at_the_own_party_does_not_delay_the_uploads_of_its_bank() {
 #[test]
 fn stalled_partial_bundles_are_evicted_only_beyond_the_memory_and_oldest_first() {
     const PREFIX_BYTES: usize = 300_000;
-    // The least memory for copies holds three prefixes.
+    // The memory for copies holds three prefixes.
     for (stalled_count, evicted_count) in [(1, 0), (5, 2)] {
         let mut network = Network::new(FAST_MBIT);
-        network.nodes[5].receiver.set_limits(NO_MEMORY);
+        network.nodes[5].receiver.set_limits(SMALL_LIMITS);
         for index in 0..stalled_count {
             send_partial_copy(&mut network, (20 + index as u16, index), 0..PREFIX_BYTES);
             network.run_for(TURN_TIMEOUT);
@@ -222,7 +223,7 @@ fn a_partial_bundle_whose_sender_waits_for_a_grant_is_not_evicted() {
         range.id.bank = BankId(index as u16);
         network.send_to_party(GATEWAY, index, range);
     }
-    network.nodes[5].receiver.set_limits(NO_MEMORY);
+    network.nodes[5].receiver.set_limits(SMALL_LIMITS);
     network.run_for(TURN_TIMEOUT + TURN_TIMEOUT / 10);
     for _ in 0..20 {
         for index in 0..21 {
@@ -273,7 +274,7 @@ fn the_memory_does_not_grow_with_the_number_of_banks_and_no_byte_is_sent_twice()
 #[test]
 fn a_copy_to_store_waits_neither_for_uploads_nor_for_withdrawn_copies() {
     let mut network = Network::new(FAST_MBIT);
-    network.nodes[5].receiver.set_limits(NO_MEMORY);
+    network.nodes[5].receiver.set_limits(SMALL_LIMITS);
     let granted_count = (20..30)
         .filter(|&bank| announce_range(&mut network, bank.into(), build_upload(bank, bank.into())))
         .count();
@@ -290,7 +291,7 @@ fn a_copy_to_store_waits_neither_for_uploads_nor_for_withdrawn_copies() {
 #[test]
 fn slow_banks_leave_the_memory_to_the_others() {
     let mut network = Network::new(FAST_MBIT);
-    network.nodes[5].receiver.set_limits(NO_MEMORY);
+    network.nodes[5].receiver.set_limits(SMALL_LIMITS);
     let mut offsets = [0; 12];
     for _ in 0..10 {
         for (bank, offset) in (20..).zip(&mut offsets) {

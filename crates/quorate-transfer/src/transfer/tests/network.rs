@@ -129,7 +129,7 @@ impl Network {
             received_bytes: 0,
             peak_buffered_bytes: 0,
         };
-        let mut network = Self {
+        Self {
             now_us: 1_000_000,
             nodes: PartySet::with_all(PARTY_COUNT)
                 .iter()
@@ -139,9 +139,7 @@ impl Network {
             message_count: 0,
             added_latency: Duration::ZERO,
             statuses: Vec::new(),
-        };
-        network.run_for(Duration::from_millis(20));
-        network
+        }
     }
 
     pub(super) fn send_from_client(&mut self, index: u64, range: TransferRange) {
