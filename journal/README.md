@@ -90,6 +90,7 @@ One file per design decision: the problem, the options, their measurements and w
 - [Stalls and slow jobs with dealt randomness](lost-slack.md)
 - [A party on a slow link, with dealt randomness](slow-dealers.md)
 - [Submissions over a slow link](submissions.md)
+- [Uploads that the receivers schedule](upload-scheduling.md)
 - [The slow bank's link](slow-bank.md)
 - [Slow disks](slow-disks.md)
 

@@ -137,7 +137,7 @@ pub(super) struct Link {
     pub late_parties: PartySet,
     /// Those of them that have been late for longer than a retransmission explains.
     pub silent_parties: PartySet,
-    /// When a sample last showed a fast link.
+    /// When a sample last showed that the link is far from slow.
     pub fast_sample_at: Timestamp,
     paths: Vec<Path>,
     estimate: Estimate,
@@ -358,8 +358,9 @@ impl Link {
             (start, end) = (start.min(delivery.sent_at), end.max(delivery.left_at));
             let rate = size_bytes as f64 / (end - start + MEASUREMENT_ERROR).as_secs_f64();
             estimate.rates[1] = estimate.rates[1].max(rate);
-            if rate >= FAST_RATE && size_bytes >= FIRST_FLIGHT_BYTES {
-                (estimate.is_fast, self.fast_sample_at) = (true, now);
+            estimate.is_fast |= rate >= FAST_RATE && size_bytes >= FIRST_FLIGHT_BYTES;
+            if rate >= 2.0 * SLOW_RATE && size_bytes >= MIN_WINDOW_BYTES / 2 {
+                self.fast_sample_at = now;
             }
         }
         let rate = self.get_rate();
