@@ -384,29 +384,40 @@ impl Link {
         }
         self.reachable_parties = (peers.round_trip_times.iter().map(|entry| entry.0)).collect();
         (self.peers, self.backlog_bytes) = (peers, self.sum_in_flight_bytes());
+        self.peers.is_congested |= self.is_unanswered(now);
         for party in PartySet::with_all(self.paths.len()).iter() {
             self.classify_party(now, party);
         }
         let has_collapsed = self.is_fast()
             && 2 * (self.silent_parties & self.reachable_parties).len()
                 > self.reachable_parties.len() + 1;
-        if has_collapsed || now - self.active_at > EVIDENCE_LIFETIME {
+        // Copies for all parties would cost a link that has become slow far more than a new measurement does.
+        let lifetime = match self.is_fast() && self.backlog_bytes == 0 {
+            true => QUERY_INTERVAL,
+            false => EVIDENCE_LIFETIME,
+        };
+        if has_collapsed || now - self.active_at > lifetime {
             self.estimate = Estimate::default();
         }
         has_collapsed
     }
 
-    /// Returns whether the link is slow, or whether nothing but a slow link explains the missing answers.
-    pub(super) fn is_probably_slow(&self, now: Timestamp) -> bool {
-        let is_overdue = |path: &&Path| {
-            path.flights.front().is_some_and(|flight| {
+    /// Returns whether the link is slow, or whether nothing else explains the missing answers.
+    pub(super) fn is_probably_slow(&self) -> bool {
+        self.is_slow() || (self.peers.is_congested && !self.is_fast())
+    }
+
+    /// Returns whether an unmeasured link has got no answer from a relay and both probed peers, which are healthy.
+    fn is_unanswered(&self, now: Timestamp) -> bool {
+        let is_overdue = |party: &PartyId| {
+            let path = &self.paths[party.to_index()];
+            (path.flights.front()).is_some_and(|flight| {
                 now - flight.sent_at.max(self.resumed_at)
                     > path.get_min_round_trip_time() + REPORT_INTERVAL
             })
         };
-        self.is_slow()
-            || (self.peers.is_congested && !self.is_fast())
-            || (!self.is_measured() && self.paths.iter().filter(is_overdue).count() > 1)
+        let parties = (self.reachable_parties - self.peers.suspects).iter();
+        !self.is_measured() && parties.filter(is_overdue).count() > 2
     }
 
     fn classify_party(&mut self, now: Timestamp, party: PartyId) {

@@ -230,7 +230,7 @@ impl Sender {
     /// Returns whether the own bank's bundles fill a slow link.
     pub fn is_link_saturated(&self, now: Timestamp) -> bool {
         let link = &self.wire.link;
-        link.is_probably_slow(now)
+        link.is_probably_slow()
             && self.own_wait.is_some_and(|(started_at, ended_at)| {
                 ended_at - started_at >= 2 * RELAY_QUEUE_DELAY
                     && now - ended_at.max(link.resumed_at) < QUERY_INTERVAL

@@ -240,7 +240,10 @@ impl Sender {
                 };
                 self.wire.send_range(now, party, rank.serial_number, range);
             }
-            let is_waiting = stream.is_sendable() && !self.wire.link.late_parties.contains(party);
+            // The answer to the first flight brings the grant for the rest.
+            let is_waiting = stream.get_unsent_bytes() > 0
+                && (stream.is_sendable() || stream.sent_bytes > stream.confirmed_bytes)
+                && !self.wire.link.late_parties.contains(party);
             if stream.get_unsent_bytes() > 0 {
                 busy_parties.insert(party);
             }
