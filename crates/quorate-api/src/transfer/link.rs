@@ -368,8 +368,8 @@ impl Link {
         self.estimate.has_queue = (self.estimate.has_queue || is_limiting) && rate < SLOW_RATE;
     }
 
-    /// Applies `peers`, and finds the late ones. Returns true if the link has stopped being fast without any answer.
-    pub(super) fn handle_tick(&mut self, now: Timestamp, peers: Peers) -> bool {
+    /// Applies `peers`, and finds the late ones. A sender that `is_idle` has no undecided transfer. Returns true if the link has stopped being fast without any answer.
+    pub(super) fn handle_tick(&mut self, now: Timestamp, peers: Peers, is_idle: bool) -> bool {
         if now - self.round_trip_period_started_at > IDLE_LIFETIME {
             self.round_trip_period_started_at = now;
             for path in &mut self.paths {
@@ -392,7 +392,7 @@ impl Link {
             && 2 * (self.silent_parties & self.reachable_parties).len()
                 > self.reachable_parties.len() + 1;
         // Copies for all parties would cost a link that has become slow far more than a new measurement does.
-        let lifetime = match self.is_fast() && self.backlog_bytes == 0 {
+        let lifetime = match self.is_fast() && is_idle {
             true => QUERY_INTERVAL,
             false => EVIDENCE_LIFETIME,
         };

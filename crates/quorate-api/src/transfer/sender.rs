@@ -349,7 +349,11 @@ impl Sender {
             }
         }
         let late_parties = self.wire.link.late_parties;
-        if self.wire.link.handle_tick(now, peers) {
+        let is_idle = self
+            .transfers
+            .values()
+            .all(|transfer| transfer.ended_at.is_some());
+        if self.wire.link.handle_tick(now, peers, is_idle) {
             self.failed_relays.clear();
             self.select_routes(true);
         }
