@@ -116,6 +116,7 @@ One file per design decision: the problem, the options, their measurements and w
 
 ## Storage and network
 
+- [Inputs in shared files](input-segments.md)
 - [The record store](storage.md)
 - [Results as output shares](stored-results.md)
 - [Read errors, and repair in chunks](repair.md)

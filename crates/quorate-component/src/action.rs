@@ -55,6 +55,8 @@ pub enum Action<Message, TaskOutput> {
         data: Bytes,
         /// Among the queued writes of different blobs, the lowest value starts first.
         priority: u8,
+        /// Whether it belongs to an uploaded input. Those come in thousands, and are deleted at about the same time.
+        is_input: bool,
     },
     /// Reads a blob for `Party::handle_read`.
     ReadBlob(BlobName),
@@ -98,11 +100,13 @@ impl<Message, TaskOutput: 'static> Action<Message, TaskOutput> {
                 name,
                 data,
                 priority,
+                is_input,
             } => Action::WriteBlob {
                 id,
                 name,
                 data,
                 priority,
+                is_input,
             },
             Self::ReadBlob(name) => Action::ReadBlob(name),
             Self::DeleteBlob(name) => Action::DeleteBlob(name),
@@ -252,12 +256,24 @@ impl<Message, TaskOutput> dyn ActionSink<Message, TaskOutput> + '_ {
         data: Bytes,
         priority: u8,
     ) -> WriteId {
+        self.push_blob_write(name, data, priority, false)
+    }
+
+    /// Queues an [`Action::WriteBlob`] with these fields.
+    pub fn push_blob_write(
+        &mut self,
+        name: BlobName,
+        data: Bytes,
+        priority: u8,
+        is_input: bool,
+    ) -> WriteId {
         let id = self.allocate_write_id();
         self.push_action(Action::WriteBlob {
             id,
             name,
             data,
             priority,
+            is_input,
         });
         id
     }

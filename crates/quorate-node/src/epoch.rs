@@ -61,7 +61,11 @@ impl EpochIo {
                 name,
                 data,
                 priority,
-            } => self.storage.write_blob(id, name, data, priority),
+                is_input,
+            } => match is_input {
+                true => self.storage.write_input_blob(id, name, data, priority),
+                false => self.storage.write_blob(id, name, data, priority),
+            },
             Action::ReadBlob(name) => self.storage.read_blob(name),
             Action::DeleteBlob(name) => self.storage.delete_blob(name),
             Action::Spool(operation) => self.storage.access_spool(operation),

@@ -1,14 +1,14 @@
 //! Counts the disks that hold an input which was reported as saved.
 
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::sync::Arc;
 
 use quorate_api::plan::BundleId;
 use quorate_client::{InputReceipt, JobState, NetworkClient};
-use quorate_node::storage::{StorageConfig, read_records};
+use quorate_node::storage::{ContentListing, StorageConfig, read_records};
 use quorate_protocol::has_reshared_input;
 use quorate_sim::history::EventKind;
-use quorate_types::ids::{Digest, PartyId, PartySet};
+use quorate_types::ids::{PartyId, PartySet};
 use quorate_types::roster::Roster;
 
 use super::load::{CALL_TIMEOUT, CreatedJob};
@@ -160,13 +160,15 @@ impl EpochStores<'_> {
 impl InputStores for EpochStores<'_> {
     fn has_bundle(&self, party: PartyId) -> bool {
         self.find_store(party).is_none_or(|directory| {
-            (self.bundle.iter_content()).all(|blob| has_blob(&directory, blob.digest))
+            let listing = ContentListing::read_directory(&directory).unwrap_or_default();
+            (self.bundle.iter_content()).all(|blob| listing.contains_blob(blob.digest))
         })
     }
 
     fn has_reshared_shares(&self, party: PartyId) -> bool {
         self.find_store(party).is_some_and(|directory| {
-            let is_stored = |digest| has_blob(&directory, digest);
+            let listing = ContentListing::read_directory(&directory).unwrap_or_default();
+            let is_stored = |digest| listing.contains_blob(digest);
             read_records(&directory.join("records.log")).is_ok_and(|records| {
                 has_reshared_input(&records, self.bundle.header.digest, is_stored)
             })
@@ -186,10 +188,6 @@ impl InputStores for EpochStores<'_> {
         };
         self.epoch.get_parties().iter().filter(is_damaged).collect()
     }
-}
-
-fn has_blob(directory: &Path, digest: Digest) -> bool {
-    directory.join("content").join(digest.to_string()).exists()
 }
 
 #[cfg(test)]

@@ -1,4 +1,4 @@
-//! One file per blob: `magic || version: u32 LE || checksum || data`.
+//! One file per blob, except for those of inputs in [segments](super::segments): `magic || version: u32 LE || checksum || data`.
 //!
 //! A write syncs a temporary file and its directory at once, and then renames the file without a further
 //! sync. A start repeats the renames that a crash has undone.
@@ -24,6 +24,7 @@ use super::data_stamp::{DirectoryId, SnapshotListing, get_change_time};
 use super::directory_watch::DirectoryWatch;
 use super::error::{StorageError, WithPath, to_write_error};
 use super::result_aliases::{Aliases, is_copy};
+use super::segments::{SEGMENT_EXTENSION, Segments};
 use super::sync_pool::SyncPool;
 use super::{StorageConfig, StorageStatistics, files};
 
@@ -51,7 +52,8 @@ pub(super) struct StagedBlob {
 pub(super) struct BlobFiles {
     config: StorageConfig,
     pub statistics: Arc<StorageStatistics>,
-    directory_syncs: SyncPool,
+    pub segments: Segments,
+    pub directory_syncs: SyncPool,
     /// In the order of [`BLOB_KINDS`].
     watches: [DirectoryWatch; 3],
     /// The blobs whose deletion has failed, and that the party has neither written nor read since.
@@ -91,6 +93,9 @@ impl BlobFiles {
             }
             watch.detect_loss().with_path(&directory)?;
         }
+        let directory = get_directory(BlobName::Content(Digest::default()));
+        let segments = Segments::open_directory(directory, statistics.clone())?;
+        names.extend(segments.list_blobs().into_iter().map(BlobName::Content));
         let directory = get_snapshot_directory(config);
         let listing = SnapshotListing {
             directory: DirectoryId::new(&fs::metadata(&directory).with_path(&directory)?),
@@ -101,6 +106,7 @@ impl BlobFiles {
             Self {
                 config: config.clone(),
                 aliases: Mutex::default(),
+                segments,
                 statistics,
                 directory_syncs: SyncPool::new(2 * MAX_WRITE_COUNT).with_path(&directory)?,
                 watches,
@@ -174,8 +180,7 @@ impl BlobFiles {
 
     /// Returns the verified content of a blob. A file is deleted only if two reads return the same
     /// invalid content, because faulty memory may corrupt the copy of an intact file.
-    pub(super) fn read_blob(&self, name: BlobName) -> ReadResult {
-        let _operation = self.statistics.health.start_operation();
+    pub(super) fn read_own_file(&self, name: BlobName) -> ReadResult {
         let first_content = self.read_file(name)?;
         if self.is_alias(name) {
             return Err(ReadError::Missing);
@@ -214,6 +219,9 @@ impl BlobFiles {
 
     /// Deletes a blob. A converted snapshot is replaced with a copy of its result.
     pub(super) fn run_queued_deletion(&self, name: BlobName) {
+        if let BlobName::Content(digest) = name {
+            self.segments.delete_blob(digest);
+        }
         let BlobName::Checkpoint(plan) = name else {
             return self.delete_blob(name);
         };
@@ -335,7 +343,7 @@ impl BlobFiles {
         }
     }
 
-    fn record_read_failure(&self, name: BlobName, error: String) -> ReadError {
+    pub(super) fn record_read_failure(&self, name: BlobName, error: String) -> ReadError {
         tracing::warn!(?name, %error, "blob read failed");
         // The next probe shows whether the error concerns more than this file.
         self.statistics.health.record_failed_blob(0);
@@ -382,7 +390,7 @@ impl BlobFiles {
         Ok(())
     }
 
-    fn record_write_failure(
+    pub(super) fn record_write_failure(
         &self,
         name: BlobName,
         size_bytes: u64,
@@ -419,7 +427,7 @@ impl BlobFiles {
         }
     }
 
-    fn reserve_bytes(
+    pub(super) fn reserve_bytes(
         &self,
         size_bytes: u64,
         replaced_bytes: u64,
@@ -442,12 +450,8 @@ impl BlobFiles {
             })
     }
 
-    /// Saturates, because a file may have been changed by another program.
     pub(super) fn release_bytes(&self, size_bytes: u64) {
-        let subtract = |used_bytes: u64| used_bytes.saturating_sub(size_bytes);
-        self.statistics
-            .blob_bytes
-            .update(Ordering::Relaxed, Ordering::Relaxed, subtract);
+        self.statistics.release_blob_bytes(size_bytes);
     }
 
     pub(super) fn get_watch(&self, name: BlobName) -> &DirectoryWatch {
@@ -491,12 +495,14 @@ pub(super) fn list_directory_names() -> [&'static str; 3] {
     BLOB_KINDS.map(|to_name| split_name(to_name(Digest::default())).0)
 }
 
-/// Returns whether `path` has the name of a blob, or of a temporary file of one.
+/// Returns whether `path` has the name of a blob, of a temporary file of one, or of a segment.
 pub(super) fn is_blob_file(path: &Path) -> bool {
     let is_digest =
         |name: &std::ffi::OsStr| blake3::Hash::from_hex(name.as_encoded_bytes()).is_ok();
     path.file_prefix().is_some_and(is_digest)
-        && (path.extension()).is_none_or(|extension| extension == files::TEMPORARY_EXTENSION)
+        && (path.extension()).is_none_or(|extension| {
+            extension == files::TEMPORARY_EXTENSION || extension == SEGMENT_EXTENSION
+        })
 }
 
 /// Renames the whole temporary files in the order of their writes, and removes the others.
@@ -513,7 +519,7 @@ fn finish_interrupted_writes(
     let (mut writes, mut change_times) = (BTreeSet::new(), BTreeMap::new());
     for entry in fs::read_dir(directory).with_path(directory)? {
         let path = entry.with_path(directory)?.path();
-        if is_blob_file(&path) && path.extension().is_some() {
+        if is_blob_file(&path) && path.extension() == Some(files::TEMPORARY_EXTENSION.as_ref()) {
             writes.insert((parse_stem(&path), path));
         }
     }

@@ -13,6 +13,7 @@ use parking_lot::Mutex;
 use quorate_component::storage::{BlobName, WriteError, WriteId};
 
 use super::blob_files::{BlobFiles, MAX_WRITE_COUNT, StagedBlob};
+use super::segments::{CommitQueue, Location, MAX_SEGMENT_BLOB_BYTES, QueuedWrite};
 use super::{EventSink, StorageEvent};
 use crate::pool::PriorityPool;
 
@@ -26,10 +27,16 @@ const MAX_REPEATED_DELETION_COUNT: usize = 256;
 pub(super) enum BlobOperation {
     /// The write with this sequence number, until its file is staged.
     Stage(u64),
-    Publish(WriteId, Result<StagedBlob, WriteError>),
+    Publish(WriteId, StagedWrite),
     Read,
     Delete,
     RepeatDeletion,
+}
+
+/// The outcome of a write, which has yet to take effect.
+pub(super) enum StagedWrite {
+    OwnFile(Result<StagedBlob, WriteError>),
+    Segment(Result<Location, WriteError>),
 }
 
 /// The queued operations and their threads.
@@ -39,6 +46,7 @@ pub(super) struct BlobQueue {
     /// Has an entry for each name with an unfinished operation.
     queues: Mutex<BTreeMap<BlobName, NameQueue>>,
     write_count: AtomicU64,
+    inputs: CommitQueue,
     /// The failed deletion after which the next probe continues.
     last_repeated_deletion: Mutex<Option<BlobName>>,
     readers: PriorityPool,
@@ -79,6 +87,7 @@ impl BlobQueue {
             sink,
             queues: Mutex::default(),
             write_count: AtomicU64::new(0),
+            inputs: CommitQueue::default(),
             last_repeated_deletion: Mutex::default(),
             readers: PriorityPool::new("blob-read", READ_THREAD_COUNT)?,
             content_writers: start_writers("blob-content")?,
@@ -105,27 +114,95 @@ impl BlobQueue {
         data: Bytes,
         priority: u8,
     ) {
-        let writers = self.get_writers(name);
-        if writers.queued_bytes.load(Ordering::Relaxed) > MAX_QUEUED_BYTES {
-            let cause = format!("more than {MAX_QUEUED_BYTES} bytes wait for the disk");
-            return (self.sink)(StorageEvent::Written(id, Err(WriteError::Failed(cause))));
-        }
-        writers
-            .queued_bytes
-            .fetch_add(data.len(), Ordering::Relaxed);
-        let sequence = self.write_count.fetch_add(1, Ordering::Relaxed);
-        self.submit_operation(name, BlobOperation::Stage(sequence));
+        let Some(sequence) = self.queue_write(id, name, data.len()) else {
+            return;
+        };
         let this = Arc::clone(self);
         // Deletions go first, because they free the space that writes may need.
-        writers.pool.spawn_task(1 + u64::from(priority), move || {
-            let staged = this.files.stage_blob(name, sequence, &data);
-            (this.get_writers(name).queued_bytes).fetch_sub(data.len(), Ordering::Relaxed);
-            this.update_queue(name, |queue| {
-                let operation = (queue.operations.iter_mut()).find(
-                    |other| matches!(other, BlobOperation::Stage(other) if *other == sequence),
-                );
-                *operation.expect("the write is queued") = BlobOperation::Publish(id, staged);
-            });
+        (self.get_writers(name).pool).spawn_task(1 + u64::from(priority), move || {
+            let staged = StagedWrite::OwnFile(this.files.stage_blob(name, sequence, &data));
+            this.finish_staging(
+                name,
+                sequence,
+                data.len(),
+                BlobOperation::Publish(id, staged),
+            );
+        });
+    }
+
+    /// Like [`Self::submit_write`], but a small content blob goes into a segment.
+    pub(super) fn submit_input(
+        self: &Arc<Self>,
+        id: WriteId,
+        name: BlobName,
+        data: Bytes,
+        priority: u8,
+    ) {
+        let (BlobName::Content(digest), 1..=MAX_SEGMENT_BLOB_BYTES) = (name, data.len()) else {
+            return self.submit_write(id, name, data, priority);
+        };
+        if let Some(sequence) = self.queue_write(id, name, data.len()) {
+            let write = QueuedWrite {
+                id,
+                sequence,
+                digest,
+                data,
+            };
+            if self.inputs.push_write(priority, write) {
+                self.spawn_commit();
+            }
+        }
+    }
+
+    fn spawn_commit(self: &Arc<Self>) {
+        let this = Arc::clone(self);
+        self.content_writers.pool.spawn_task(1, move || {
+            let (writes, has_further_writes) = this.inputs.start_commit();
+            if has_further_writes {
+                this.spawn_commit();
+            }
+            let outcomes = this.files.stage_inputs(&writes);
+            this.inputs.end_commit();
+            for (write, outcome) in writes.into_iter().zip(outcomes) {
+                let operation = BlobOperation::Publish(write.id, StagedWrite::Segment(outcome));
+                let name = BlobName::Content(write.digest);
+                this.finish_staging(name, write.sequence, write.data.len(), operation);
+            }
+        });
+    }
+
+    /// Returns the sequence number of a new write, or refuses it.
+    fn queue_write(
+        self: &Arc<Self>,
+        id: WriteId,
+        name: BlobName,
+        size_bytes: usize,
+    ) -> Option<u64> {
+        let queued_bytes = &self.get_writers(name).queued_bytes;
+        if queued_bytes.load(Ordering::Relaxed) > MAX_QUEUED_BYTES {
+            let cause = format!("more than {MAX_QUEUED_BYTES} bytes wait for the disk");
+            (self.sink)(StorageEvent::Written(id, Err(WriteError::Failed(cause))));
+            return None;
+        }
+        queued_bytes.fetch_add(size_bytes, Ordering::Relaxed);
+        let sequence = self.write_count.fetch_add(1, Ordering::Relaxed);
+        self.submit_operation(name, BlobOperation::Stage(sequence));
+        Some(sequence)
+    }
+
+    /// Replaces the write `sequence` in the queue of `name` with `publication`.
+    fn finish_staging(
+        self: &Arc<Self>,
+        name: BlobName,
+        sequence: u64,
+        size_bytes: usize,
+        publication: BlobOperation,
+    ) {
+        (self.get_writers(name).queued_bytes).fetch_sub(size_bytes, Ordering::Relaxed);
+        self.update_queue(name, |queue| {
+            let operation = (queue.operations.iter_mut())
+                .find(|other| matches!(other, BlobOperation::Stage(other) if *other == sequence));
+            *operation.expect("the write is queued") = publication;
         });
     }
 
@@ -134,6 +211,7 @@ impl BlobQueue {
         let queue = Arc::clone(self);
         (self.content_writers.pool).spawn_task(0, move || {
             queue.repeat_deletions();
+            queue.files.probe_segments();
             queue.files.probe_directory()
         });
     }
@@ -193,10 +271,15 @@ impl BlobQueue {
     fn run_operation(&self, name: BlobName, operation: BlobOperation) {
         match operation {
             BlobOperation::Stage(_) => unreachable!("a write stays queued until it is staged"),
-            BlobOperation::Publish(id, staged) => (self.sink)(StorageEvent::Written(
-                id,
-                self.files.publish_blob(name, staged),
-            )),
+            BlobOperation::Publish(id, staged) => {
+                let result = match staged {
+                    StagedWrite::OwnFile(staged) => self.files.publish_blob(name, staged),
+                    StagedWrite::Segment(location) => {
+                        location.map(|location| self.files.publish_input(name, location))
+                    }
+                };
+                (self.sink)(StorageEvent::Written(id, result))
+            }
             BlobOperation::Read => {
                 (self.sink)(StorageEvent::Read(name, self.files.read_blob(name)))
             }

@@ -14,7 +14,7 @@ use super::data_stamp::DirectoryId;
 
 const MAX_SAMPLE_SIZE: usize = 256;
 /// The periodic reads find fewer lost files within seconds.
-const MIN_LOST_FILE_COUNT: usize = 4;
+pub(super) const MIN_LOST_FILE_COUNT: usize = 4;
 
 /// One blob directory, and what the last check has found in it.
 pub(super) struct DirectoryWatch {

@@ -15,6 +15,7 @@ use super::blob_files::{
 };
 use super::epochs::CHAIN_FILE_NAME;
 use super::record_store::LOG_FILE_NAME;
+use super::segments::ContentListing;
 use super::state_slots::{self, SLOT_SIZE_BYTES};
 use super::{
     PartyStores, StorageConfig, StorageError, StoreOwner, WithPath, files, frame, read_records,
@@ -90,8 +91,12 @@ impl PartyStores {
         names: &[BlobName],
     ) -> impl Iterator<Item = (BlobName, StorageError)> {
         let directory = self.config.select_version(epoch_version).data_directory;
+        let listing = ContentListing::read_directory(&directory).unwrap_or_default();
         names.iter().filter_map(move |&name| {
             let (directory_name, digest) = split_name(name);
+            if matches!(name, BlobName::Content(_)) && listing.has_valid_entry(digest) {
+                return None;
+            }
             let path = directory.join(directory_name).join(digest.to_string());
             let outcome = fs::read(&path).and_then(|content| {
                 verify_content(name, &content.into()).ok_or_else(|| {

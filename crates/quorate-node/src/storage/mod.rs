@@ -12,11 +12,13 @@ mod error;
 mod files;
 mod frame;
 mod health;
+mod input_blobs;
 mod owner;
 mod record_log;
 mod record_store;
 mod record_writer;
 mod result_aliases;
+mod segments;
 mod spool_files;
 mod state_file;
 mod state_slots;
@@ -49,6 +51,7 @@ use quorate_component::storage::{
 pub use record_log::read_records;
 use record_store::RecordStore;
 use record_writer::{RecordCommand, RecordWriter};
+pub use segments::ContentListing;
 use serde::{Deserialize, Serialize};
 use spool_files::SpoolFiles;
 
@@ -130,6 +133,14 @@ pub struct StorageStatistics {
     pub is_damaged: AtomicBool,
     /// Whether the disk accepts writes.
     pub health: DiskHealth,
+}
+
+impl StorageStatistics {
+    /// Saturates, because a file may have been changed by another program.
+    fn release_blob_bytes(&self, size_bytes: u64) {
+        let subtract = |used_bytes: u64| used_bytes.saturating_sub(size_bytes);
+        (self.blob_bytes).update(Ordering::Relaxed, Ordering::Relaxed, subtract);
+    }
 }
 
 type EventSink = Arc<dyn Fn(StorageEvent) + Send + Sync>;
@@ -263,6 +274,11 @@ impl Storage {
     /// Creates or atomically replaces a blob.
     pub fn write_blob(&self, id: WriteId, name: BlobName, data: Bytes, priority: u8) {
         self.blobs.submit_write(id, name, data, priority);
+    }
+
+    /// Like [`Self::write_blob`], for a blob of an input, which may share its file and its sync with others.
+    pub fn write_input_blob(&self, id: WriteId, name: BlobName, data: Bytes, priority: u8) {
+        self.blobs.submit_input(id, name, data, priority);
     }
 
     /// Reads and verifies a blob.

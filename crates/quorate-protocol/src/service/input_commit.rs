@@ -9,7 +9,7 @@ use quorate_api::limits::{MAX_BUNDLE_PART_COUNT, MAX_SUBMISSION_COUNT};
 use quorate_api::plan::InputRecord;
 use quorate_api::plan::is_earlier_tag;
 use quorate_api::refusal::Refusal;
-use quorate_api::request::{InputProposal, ResponseBody};
+use quorate_api::request::{InputProposal, RequestBody, ResponseBody};
 use quorate_api::statement::{InputSaved, SlotProposed, sign_statement};
 use quorate_engine::decided_plan::{Certainty, ProposalState};
 use quorate_types::identity::{Identity, Signature};
@@ -31,13 +31,14 @@ const MAX_INPUT_TIME_LEAD: Duration = Duration::from_secs(5);
 const MAX_COMMIT_DELAY: Duration = Duration::from_secs(30);
 
 /// Answers once the register at `position` of the member's slot is decided and this party holds the
-/// input. The answers `InputMissing` and `InputHeld` leave the request pending.
+/// input. The answers `InputMissing` and `InputHeld` leave the request pending. A request that `is_relayed` has
+/// passed [`verify_commit_request`].
 pub(super) fn commit_input(
     context: &mut Context,
     resources: &mut Resources,
     (identity, awaited_inputs, uploads): (&Identity, &mut AwaitedInputs, &Uploads),
     (id, member, position): (&JobId, MemberId, u32),
-    (proposal, bank_signature): (&InputProposal, Signature),
+    (proposal, bank_signature, is_relayed): (&InputProposal, Signature, bool),
     is_started: &mut bool,
 ) -> Outcome {
     let directory = &resources.directory;
@@ -101,14 +102,13 @@ pub(super) fn commit_input(
     // A peer that has only this party's word for the value needs the signature.
     let signed_value = (&value, bank_signature);
     if !*is_started {
-        let statement = SlotProposed {
-            job: id,
-            position,
-            value: &value,
-        };
-        if !statement.is_signed_by(directory.get_roster(), bank, &bank_signature) {
-            let cause = "the proposal has no valid signature of the bank";
-            return Err(Refusal::InvalidRequest(cause.to_owned()));
+        if !is_relayed {
+            let statement = SlotProposed {
+                job: id,
+                position,
+                value: &value,
+            };
+            verify_proposal(directory.get_roster(), bank, &statement, &bank_signature)?;
         }
         check_proposal(directory.get_roster(), job, bank, position, proposal)
             .map_err(|cause| Refusal::InvalidRequest(cause.to_owned()))?;
@@ -142,6 +142,44 @@ pub(super) fn commit_input(
         (record, value),
         state,
     )
+}
+
+/// Verifies the bank's signature if `body` is a proposal of `member`. The task that verifies a relayed request
+/// calls it, which spares the event loop all but a gateway's share of the verifications.
+pub(super) fn verify_commit_request(
+    roster: &Roster,
+    member: MemberId,
+    body: &RequestBody,
+) -> Result<(), Refusal> {
+    let RequestBody::CommitInput {
+        job,
+        position,
+        proposal,
+        signature,
+        ..
+    } = body
+    else {
+        return Ok(());
+    };
+    let statement = SlotProposed {
+        job,
+        position: *position,
+        value: &proposal.to_slot_value(),
+    };
+    verify_proposal(roster, get_bank(roster, member)?, &statement, signature)
+}
+
+fn verify_proposal(
+    roster: &Roster,
+    bank: BankId,
+    statement: &SlotProposed,
+    signature: &Signature,
+) -> Result<(), Refusal> {
+    let cause = "the proposal has no valid signature of the bank";
+    (statement
+        .is_signed_by(roster, bank, signature)
+        .then_some(()))
+    .ok_or_else(|| Refusal::InvalidRequest(cause.to_owned()))
 }
 
 /// Adds this party's receipt for the input `record`, whose encoded slot value is `value`.

@@ -530,7 +530,7 @@ impl Service {
             } => {
                 let register = (&*id, member, *position);
                 let state = (&*self.identity, &mut self.awaited_inputs, &self.uploads);
-                let proposal = (&**proposal, *signature);
+                let proposal = (&**proposal, *signature, requester.origin.relay.is_some());
                 match commit_input(context, resources, state, register, proposal, is_started) {
                     Ok(Some(body @ (ResponseBody::InputMissing | ResponseBody::InputHeld))) => {
                         if *reports_holding {

@@ -21,6 +21,7 @@ use quorate_types::signed::Signed;
 use quorate_types::time::Timestamp;
 use serde::{Deserialize, Serialize};
 
+use super::input_commit::verify_commit_request;
 use super::pending::Origin;
 use super::{Requester, ServiceOutput};
 use crate::context::Context;
@@ -184,7 +185,13 @@ impl Relay {
                     let body = verified.and_then(|request| {
                         postcard::from_bytes::<RequestBody>(&request.body).ok()
                     });
-                    ServiceOutput::RelayedRequest(requester, body.unwrap_or(RequestBody::Withdraw))
+                    let body = body.unwrap_or(RequestBody::Withdraw);
+                    match verify_commit_request(&roster, request.signer, &body) {
+                        Ok(()) => ServiceOutput::RelayedRequest(requester, body),
+                        Err(refusal) => {
+                            ServiceOutput::Response(requester, ResponseBody::Refused(refusal))
+                        }
+                    }
                 });
             }
         }
@@ -208,9 +215,14 @@ impl Relay {
 
 #[cfg(test)]
 mod tests {
+    use quorate_api::request::InputProposal;
+
     use super::*;
     use crate::action::{Action, Outbox};
-    use crate::directory::fixture::{create_context, create_resources};
+    use crate::directory::fixture::{
+        create_context, create_resources, generate_roster, get_job_id,
+    };
+    use crate::message::TaskOutput;
 
     const CLIENT: ClientId = ClientId {
         member: MemberId(4),
@@ -261,6 +273,41 @@ mod tests {
                 ..
             }
         ));
+    }
+
+    #[test]
+    fn relayed_proposal_needs_the_signature_of_its_bank() {
+        let relay = create_relay();
+        let (roster, identity) = (&relay.roster, generate_roster().1.remove(1));
+        let member = roster.find_by_keys(&identity.get_public_keys()).unwrap();
+        let is_served = |signed_position| {
+            let (job, proposal) = (get_job_id(), InputProposal::Confirmation { nonce: 0 });
+            let body = RequestBody::CommitInput {
+                signature: proposal.sign_value(roster, &identity, (&job, signed_position)),
+                job,
+                position: 1,
+                proposal: Box::new(proposal),
+                reports_holding: false,
+            };
+            let request = RelayedRequest {
+                relay: PartyId(2),
+                nonce: 5,
+                body: encode_value(&body).into(),
+            };
+            let message = RelayMessage {
+                connection: 0,
+                request_id: 1,
+                payload: Payload::Request(Signed::new(roster, &identity, member, request).into()),
+            };
+            let mut outbox = Outbox::default();
+            relay.handle_message(&mut create_context(&mut outbox), PartyId(2), message);
+            let Some(Action::Compute(task)) = outbox.poll_action() else {
+                panic!("expected a task")
+            };
+            matches!((task.run)(), TaskOutput::Service(output)
+                if matches!(*output, ServiceOutput::RelayedRequest(_, RequestBody::CommitInput { .. })))
+        };
+        assert_eq!([1, 2].map(is_served), [true, false]);
     }
 
     #[test]

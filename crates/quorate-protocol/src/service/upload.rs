@@ -365,12 +365,13 @@ impl Uploads {
         };
         let mut remaining_blobs = BTreeSet::new();
         for (digest, data) in upload.blobs {
-            content.store_blob_with_priority(
+            content.store_upload_blob(
                 context,
                 digest,
                 data.clone(),
                 upload.pinned_until,
                 priority,
+                matches!(upload.uploader, Uploader::Transfer(_)),
             );
             if matches!(upload.uploader, Uploader::Client(_)) {
                 content.pin_blob_durably(context, digest, upload.pinned_until);

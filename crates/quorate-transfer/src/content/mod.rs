@@ -275,6 +275,19 @@ impl Content {
         pinned_until: Timestamp,
         priority: u8,
     ) {
+        self.store_upload_blob(context, digest, data, pinned_until, priority, false);
+    }
+
+    /// Like [`Self::store_blob_with_priority`]. With `is_input`, the blob may share its file with other inputs.
+    pub fn store_upload_blob(
+        &mut self,
+        context: &mut Context,
+        digest: Digest,
+        data: Bytes,
+        pinned_until: Timestamp,
+        priority: u8,
+        is_input: bool,
+    ) {
         let is_writing = self.entries.insert_entry(digest, |entry| {
             entry.pinned_until = entry.pinned_until.max(pinned_until);
             entry.unwritten_data.replace(data.clone()).is_some()
@@ -287,7 +300,7 @@ impl Content {
         let write =
             context
                 .outbox
-                .write_blob_with_priority(BlobName::Content(digest), data, priority);
+                .push_blob_write(BlobName::Content(digest), data, priority, is_input);
         self.writes.insert(write, digest);
         self.fetcher.remove_blob(context, digest);
     }

@@ -6,6 +6,8 @@ use std::path::{Path, PathBuf};
 use quorate_circuit::custom::{Input, ProgramBuilder};
 use quorate_node::NodeConfig;
 
+use quorate_node::storage::ContentListing;
+
 use crate::command::{run_concurrently, wait_until};
 use crate::harness::{LinkGate, RISK_DESK, TestCluster, to_parties, to_party};
 use crate::programs::get_digest;
@@ -37,11 +39,8 @@ fn corrupt_files(directory: &Path) {
 fn wait_until_repaired(cluster: &TestCluster, bank: usize, source_bank: usize) {
     cluster.wait_until_recovered(bank);
     let list_content = |bank| {
-        let entries =
-            fs::read_dir(cluster.get_data_directory(to_party(bank)).join("content")).unwrap();
-        entries
-            .map(|entry| entry.unwrap().file_name())
-            .collect::<std::collections::BTreeSet<_>>()
+        let listing = ContentListing::read_directory(&cluster.get_data_directory(to_party(bank)));
+        std::collections::BTreeSet::from_iter(listing.unwrap().iter_blobs())
     };
     wait_until("the inputs are repaired", || {
         list_content(bank).is_superset(&list_content(source_bank))

@@ -4,6 +4,8 @@ use std::fs;
 use std::io::Write;
 use std::net::TcpStream;
 
+use quorate_node::storage::ContentListing;
+
 use crate::command::{build_command, wait_until};
 use crate::harness::TestCluster;
 use crate::http_server::TestServer;
@@ -35,9 +37,9 @@ fn a_restarted_server_keeps_the_seed_of_an_unfinished_upload() {
     let body = fs::read_to_string(cluster.get_working_directory().join("report/bank-01.csv"));
     let body = body.unwrap();
     let count_bundles = || {
-        let entries = fs::read_dir(cluster.get_directory().join("bank-02/data/content")).unwrap();
-        let sizes = entries.filter_map(|entry| Some(entry.ok()?.metadata().ok()?.len()));
-        sizes
+        let directory = cluster.get_directory().join("bank-02/data");
+        let listing = ContentListing::read_directory(&directory).unwrap();
+        (listing.iter_blobs().map(|(_, size_bytes)| size_bytes))
             .filter(|size| (INPUT_BYTES..2 * INPUT_BYTES).contains(size))
             .count()
     };

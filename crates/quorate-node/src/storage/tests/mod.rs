@@ -9,6 +9,7 @@ mod power_loss;
 mod records;
 mod restored_files;
 mod result_aliases;
+mod segments;
 mod versions;
 
 use std::path::{Path, PathBuf};

@@ -1,0 +1,51 @@
+# Inputs in shared files
+
+## Problem
+
+A party spent 9.4 CPU ms per submission of 40,000 rows, against a target of 3. `perf` and the threads' run times divided that as follows, with 11 parties, 99 manifests of 8 jobs,
+a development build and a busy host.
+
+| part | ms, with a file per blob | ms, with segments |
+| --- | --- | --- |
+| compute pool: 4.1 expand the masks, 0.4 are signatures and key agreements | 4.96 | 4.70 |
+| event loop, with the sockets, TLS and the link emulation | 2.74 | 2.76 |
+| writes and syncs of blobs | **1.58** | **0.42** |
+| records and reads | 0.11 | 0.12 |
+
+The guess was that storage and signatures were most of it. The masks are, and only coded inputs reduce them. With those, two files and four syncs would have been the second-largest part.
+
+## Design
+
+[The manual](../docs/storage.md#blobs) has the rules. These are the reasons.
+
+- **Only uploaded inputs share files.** Lists and records stay for up to a year. One of them per segment would keep it as a sparse file, which `tar` expands. Compaction would avoid
+  that, but a blob that moves can escape a backup that copies a running party. For the same reason a repeated write keeps the first copy.
+- **The slots are in a table, not before each blob.** A start then reads 32 KiB per segment instead of a header per blob. A corrupted slot loses one blob, and nothing has to search a bank's bytes for the next header.
+- **A slot has a flag that is written after the sync.** One sync covers data and slots, so a power loss can keep a slot without its data. The party would count that blob as held,
+  and sign for it. A start verifies the data of the slots without the flag, which are at most the last commits.
+- **A deletion syncs between the slot and the hole**, for the same reason. Concurrent deletions share that sync. A start punches the holes that a power loss has undone.
+- **A commit has its segment exclusively**, and opens it by its path. Concurrent syncs of one descriptor can take each other's errors, and an open descriptor would accept writes to a file that another program has deleted.
+- **Commits overlap on a slow disk**, at growing distances, as those of the record log do.
+
+| not built | why |
+| --- | --- |
+| An immutable file per commit | At 350 inputs per second a commit has about four, so most of the creations and directory syncs would stay. |
+| A file per job | Deletion is one call, but 30 open jobs divide each commit into up to 30 syncs. |
+
+## The event loop
+
+With 249 manifests of 10 jobs of 4,000 rows, the loop took 2.5 ms per submission.
+
+| part | share | change |
+| --- | --- | --- |
+| the sender's scan of all transfers | 20% | that of the uploads |
+| TLS, sockets and the emulation | about 35% | none |
+| the signature on a proposal | 6.7% | The task that verifies a relayed request now verifies it too. Only the gateway, or a party with a direct connection, does so on the loop. |
+| the rest of a commit, with the signature of its receipt | 6% | none: a task for the signature would cost half of what it saves |
+
+A relayed proposal still has two signatures. The bank's signature on the value does not cover the relay's nonce, so with it alone a relay could obtain authentic answers to an earlier proposal.
+
+## Still open
+
+- Inputs that a party fetches from its peers, and derived shares, get files of their own. `Content::store_upload_blob` would put them into segments too.
+- One signature per batch of receipts would save about 0.05 ms at a party and 0.4 ms at a client, but changes the format of receipts.
