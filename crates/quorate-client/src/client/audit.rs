@@ -8,16 +8,18 @@ use std::time::Duration;
 use futures_util::future::try_join_all;
 use quorate_api::job_filter::JobFilter;
 use quorate_api::job_id::JobId;
-use quorate_api::refusal::Refusal;
 use quorate_api::request::JobState;
 use quorate_api::statement::InputReceipt;
-use quorate_circuit::Program;
 use quorate_files::FileSource;
 use quorate_transport::membership::ConfigError;
 use quorate_types::time::Timestamp;
 use serde::{Deserialize, Serialize};
 use tempfile::NamedTempFile;
 
+use super::export_batch::{
+    ListedJob, MAX_BATCH_JOB_COUNT, MAX_LARGE_ITEM_COUNT, build_encoding_error, build_statements,
+    describe_jobs, select_batch,
+};
 use crate::client::Client;
 use crate::definition::options::parse_time;
 use crate::error::ClientError;
@@ -28,8 +30,8 @@ use crate::output::export::{ExportScope, LineSigner, Statement};
 use crate::state::job::read_definition;
 use crate::state::status::{JobStatus, format_precise_time, format_time, list_confirmed_jobs};
 
-/// The jobs whose results are fetched concurrently, and held in memory.
-const BATCH_JOB_COUNT: usize = 16;
+/// The pages grow while a step takes less than this, and shrink if it takes twice as long, as on a slow link.
+const STEP_DURATION: Duration = Duration::from_secs(2);
 
 /// How far a party's time can be behind a client's. A client's is within 1 s of some party's, and each party's
 /// within 2 s of a correct clock.
@@ -67,8 +69,11 @@ pub struct ExportSummary {
 pub struct AuditExport<E: Environment> {
     client: Client<E>,
     timeout: Duration,
-    /// The next page, or `None` after the last line.
+    /// The next page, or `None` after the last one.
     filter: Option<JobFilter>,
+    page_job_count: usize,
+    /// The jobs of the earlier pages that have no lines yet.
+    listed_jobs: Vec<ListedJob>,
     /// The period, from its inclusive start to its exclusive end.
     period: Range<Timestamp>,
     /// The scope, until the first line has it.
@@ -135,9 +140,10 @@ impl<E: Environment> Client<E> {
                 id: options.series.clone(),
                 since: Some(since),
                 until: Some(until),
-                max_count: Some(BATCH_JOB_COUNT),
                 ..JobFilter::default()
             }),
+            page_job_count: MAX_LARGE_ITEM_COUNT,
+            listed_jobs: Vec::new(),
             period: since..until,
             scope: Some(ExportScope {
                 since: format_precise_time(since),
@@ -154,9 +160,60 @@ impl<E: Environment> Client<E> {
 impl<E: Environment> AuditExport<E> {
     /// Returns the next lines, or `None` after the last one. After an error, the call can be repeated.
     pub async fn read_lines(&mut self) -> Result<Option<String>, ClientError> {
-        let Some(mut filter) = self.filter.clone() else {
-            return Ok(None);
+        let started_at = self.client.environment.get_time();
+        if self.listed_jobs.is_empty() {
+            if self.filter.is_none() {
+                return Ok(None);
+            }
+            (self.listed_jobs, self.filter) = self.read_page().await?;
+        }
+        // The next page is read while the results of this one arrive.
+        let batch = select_batch(&self.listed_jobs);
+        let read_next_page = async {
+            match batch.len() == self.listed_jobs.len() {
+                true => self.read_page().await,
+                false => Ok((Vec::new(), self.filter.clone())),
+            }
         };
+        let results = batch
+            .iter()
+            .map(|job| build_statements(&self.client, job, self.timeout));
+        let (batch, (page, next_filter)) = tokio::try_join!(try_join_all(results), read_next_page)?;
+        self.listed_jobs.drain(..batch.len());
+        self.listed_jobs.extend(page);
+        self.filter = next_filter;
+        self.page_job_count = match self.client.environment.get_time() - started_at {
+            duration if duration < STEP_DURATION => {
+                (2 * self.page_job_count).min(MAX_BATCH_JOB_COUNT)
+            }
+            duration if duration < 2 * STEP_DURATION => self.page_job_count,
+            _ => (self.page_job_count / 2).max(MAX_LARGE_ITEM_COUNT),
+        };
+
+        let has_ended = self.filter.is_none() && self.listed_jobs.is_empty();
+        let statements = (self.scope.take().map(Statement::Start).into_iter())
+            .chain(batch.into_iter().flatten())
+            .chain(has_ended.then_some(Statement::End));
+        // The clone has the keys and the roster after any change.
+        let (client, mut text) = (self.client.clone(), String::new());
+        let roster = client.get_roster().clone();
+        for statement in statements {
+            self.summary.result_count += usize::from(matches!(statement, Statement::Result { .. }));
+            self.summary.no_result_count +=
+                usize::from(matches!(statement, Statement::NoResult { .. }));
+            let line =
+                (self.signer).sign_statement((&roster, &client.identity, client.member), statement);
+            text += &line.map_err(build_encoding_error)?;
+        }
+        Ok(Some(text))
+    }
+
+    /// Returns the jobs of the next page, and the filter of the one after it.
+    async fn read_page(&self) -> Result<(Vec<ListedJob>, Option<JobFilter>), ClientError> {
+        let Some(mut filter) = self.filter.clone() else {
+            return Ok(Default::default());
+        };
+        filter.max_count = Some(self.page_job_count);
         let (client, timeout) = (&self.client, self.timeout);
         let mut jobs = Vec::new();
         let next_filter = loop {
@@ -167,7 +224,7 @@ impl<E: Environment> AuditExport<E> {
             };
             let page = client.follow_epochs(read_page).await?;
             let after =
-                (page.get(BATCH_JOB_COUNT - 1)).map(|last| (last.opened_at, last.id.clone()));
+                (page.get(self.page_job_count - 1)).map(|last| (last.opened_at, last.id.clone()));
             let is_backdated = filter.backdated_ends_since.is_some();
             let has_ended_in_period = |job: &JobStatus| {
                 job.state >= JobState::Failed
@@ -187,24 +244,7 @@ impl<E: Environment> AuditExport<E> {
                 ..filter
             };
         };
-        let batch =
-            try_join_all((jobs.iter()).map(|job| build_statements(client, job, timeout))).await?;
-        self.filter = next_filter;
-        let statements = (self.scope.take().map(Statement::Start).into_iter())
-            .chain(batch.into_iter().flatten())
-            .chain(self.filter.is_none().then_some(Statement::End));
-        // The clone has the keys and the roster after any change.
-        let (client, mut text) = (client.clone(), String::new());
-        let roster = client.get_roster().clone();
-        for statement in statements {
-            self.summary.result_count += usize::from(matches!(statement, Statement::Result { .. }));
-            self.summary.no_result_count +=
-                usize::from(matches!(statement, Statement::NoResult { .. }));
-            let line =
-                (self.signer).sign_statement((&roster, &client.identity, client.member), statement);
-            text += &line.map_err(build_encoding_error)?;
-        }
-        Ok(Some(text))
+        Ok((describe_jobs(client, &jobs, timeout).await?, next_filter))
     }
 
     /// Writes the remaining lines to a new file at `path`, which appears only when it is complete and durable.
@@ -251,87 +291,4 @@ async fn list_settled_jobs<E: Environment>(
         }
         client.sleep_until(retry_at).await;
     }
-}
-
-/// Returns one statement for each result that this member gets of the job with `status`, and at least one.
-async fn build_statements<E: Environment>(
-    client: &Client<E>,
-    status: &JobStatus,
-    timeout: Duration,
-) -> Result<Vec<Statement>, ClientError> {
-    let (id, compute_deadline) = (&status.id, || client.compute_deadline(timeout));
-    let deny_result = |report: Option<String>, cause: String| Statement::NoResult {
-        job_id: id.to_string(),
-        report,
-        cause,
-    };
-    if status.state < JobState::Failed {
-        return Ok(vec![deny_result(
-            None,
-            format!("the job is {}", status.state),
-        )]);
-    }
-    let job = match client.get_job_for_display(id, compute_deadline()).await {
-        Err(error) if is_final(&error) => {
-            return Ok(vec![deny_result(
-                None,
-                status.failure.clone().unwrap_or(error.to_string()),
-            )]);
-        }
-        job => job?,
-    };
-    // A set has failed if any report has, and the others have results.
-    let names = match (&*job.program, &status.failure) {
-        (Program::ReportSet(set), _) if !status.is_cancelled => {
-            Vec::from_iter(set.reports.iter().map(|report| Some(report.name.clone())))
-        }
-        (_, Some(cause)) => return Ok(vec![deny_result(None, cause.clone())]),
-        _ => vec![None],
-    };
-    let mut statements = Vec::new();
-    for name in names {
-        let read_result = async {
-            let result = client
-                .get_named_result(id, name.as_deref(), true, compute_deadline())
-                .await?;
-            let certificate =
-                AuditDocument::from_certificate(client.clone().get_roster(), &result.certificate);
-            let encode_result = move || {
-                let content = match result.job.get_custom_program() {
-                    Some(_) => serde_json::to_value(result.to_program_result()?),
-                    None => serde_json::to_value(result.to_report()?),
-                };
-                content.map_err(build_encoding_error)
-            };
-            Ok(Statement::Result {
-                job_id: id.to_string(),
-                content: client.environment.run_blocking(encode_result).await?,
-                certificate: Box::new(certificate),
-            })
-        };
-        statements.push(match read_result.await {
-            Err(error) if is_final(&error) => deny_result(name, error.to_string()),
-            statement => statement?,
-        });
-    }
-    Ok(statements)
-}
-
-/// Returns whether `error` shows that this member will never get the result. Any other error ends the
-/// export, which must not state that a result is absent because it was unavailable.
-fn is_final(error: &ClientError) -> bool {
-    matches!(
-        error,
-        ClientError::JobFailed(..)
-            | ClientError::Refused(
-                Refusal::NotRecipient(_)
-                    | Refusal::DeletedJob(_)
-                    | Refusal::LostRecord(_)
-                    | Refusal::Specification(_)
-            )
-    )
-}
-
-fn build_encoding_error(error: serde_json::Error) -> ClientError {
-    ClientError::InvalidInput(format!("a result has no JSON form: {error}"))
 }

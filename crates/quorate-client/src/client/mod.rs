@@ -4,6 +4,7 @@
 pub(crate) mod audit;
 mod clock;
 pub(crate) mod epochs;
+mod export_batch;
 mod inputs;
 mod jobs;
 pub(crate) mod reservation;
