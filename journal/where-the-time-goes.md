@@ -79,3 +79,9 @@ These were measured on the same kind of machines before the trace existed, once 
 | busy links: many banks and parties | coded inputs |
 | busy links: 300 jobs | preparations on disk |
 | waiting: the long list | concurrent chunks |
+
+## Question for separate machines, after the scheduler and the spool
+
+One host hid the slow bank's tail and misattributed the collapse under many banks, and it is too loaded to time anything. With uploads that the receivers schedule, and
+preparations on disk: what do the faults, 300 jobs, and 250 and 1,500 banks take, with full and with coded inputs, and what is the limit then? That needs the 12 machines
+from above, and 24 more for the banks while those run. Whether 100 parties still collapse, also with 33 down, needs 101 machines of 2 cores.
