@@ -20,9 +20,7 @@ use rayon::prelude::*;
 
 use crate::common::{TestResult, select_parties, start_cluster};
 use crate::lost_content::{fetch_state, wait_for_results};
-use crate::party_changes::{
-    SECOND, SHAPE, TIMEOUT, rekey_parties, start_parties, wait_for_retirement,
-};
+use crate::party_changes::{SECOND, SHAPE, TIMEOUT, rekey_parties, wait_for_retirement};
 
 const BANK_COUNT: usize = 6;
 const READ_DELAY: Duration = Duration::from_secs(15);
@@ -81,7 +79,10 @@ fn restart_before_tables_move(
 
 #[test]
 fn the_old_parties_retire_although_all_disks_of_both_epochs_have_refused_a_record() -> TestResult {
-    let mut simulation = start_parties(4, 1)?;
+    let mut config = ClusterConfig::new(SharingParameters::new(4, 1).expect("the size is allowed"));
+    // Archiving would write the record too.
+    config.directory.archive_delay = 60 * TIMEOUT;
+    let mut simulation = start_cluster(config, 1)?;
     let (running, absent) = (select_parties(0..3), select_parties([3]));
     simulation.start_fault(FaultKind::Kill, absent);
     simulation.start_job(JobScript {
