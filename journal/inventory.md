@@ -47,6 +47,15 @@ The sweep asserts that a blob has no need. The deletions of results and snapshot
 
 **The code did not get shorter.** The aim was a quarter of about 7,000 lines. The three commits of the inventory add 2,175 lines and delete 1,972, without tests. References and counts were a small part of that code.
 Most of it moves bytes, and the review's estimate of 3,500 lines assumed that one scheduler replaces five fetchers.
+Moving the chunk requests of input repair and of result recovery into one generic type was tried, and dropped before its tests: it added 328 lines and deleted 231.
+So sharing parts of those fetchers gains nothing while their messages and their searches for holders differ.
+
+Coded inputs were the first new kind of data. They changed one condition in `directory/needs.rs`, and nothing in the inventory or the content store.
+
+## Checks
+
+The simulator ran 1,520 seeds, half of them dealt, and 920 with changes of the parties. None lost data. Three failed as they do under 0.5.0: two end late with a small memory budget,
+and in 140625004 a status that spans a restart of all parties shows a report's committed layer as 0. A seed with changes takes 3 to 6 CPU s on a busy machine, so the planned 5,000 per mode remain to be run.
 
 ## The directory
 
@@ -54,7 +63,7 @@ Most of it moves bytes, and the review's estimate of 3,500 lines assumed that on
 `CarriedInputs`, `SavedPolicies`, `EndTimes`, `Cancellations`, `MissedOccurrences`, `SeriesProposer`, `ProgramLoader` and `ValueVerifier` borrow it for one job each. That took 390 further lines.
 Five of those borrow the whole directory, so they limit what callers see and not what they themselves can touch.
 
-Each tick made five passes over the open jobs. It now reads three indexes, which `check_invariants` compares with the jobs. The search for lost inputs examines no job while nothing is missing.
+Each tick made five passes over the open jobs. It now reads three indexes, which `check_invariants` compares with the jobs. That was not timed. The search for lost inputs examines no job while nothing is missing.
 
 ## Remaining steps
 
