@@ -81,9 +81,10 @@ impl BlobFiles {
             let earlier_times = finish_interrupted_writes(&directory, to_name)?;
             for (digest, size_bytes, changed_at) in list_blobs(&directory).with_path(&directory)? {
                 names.insert(to_name(digest));
-                if let BlobName::Checkpoint(name) = to_name(digest) {
+                if let name @ (BlobName::Checkpoint(_) | BlobName::Result(_)) = to_name(digest) {
                     let earlier_time = earlier_times.get(&digest).copied();
-                    has_renamed_files |= earlier_time.is_some();
+                    has_renamed_files |=
+                        earlier_time.is_some() && matches!(name, BlobName::Checkpoint(_));
                     change_times.push((name, earlier_time.unwrap_or(changed_at)));
                 }
                 statistics

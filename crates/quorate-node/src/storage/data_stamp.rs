@@ -9,10 +9,11 @@ use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::time::{Duration, UNIX_EPOCH};
 
-use quorate_component::storage::StoredState;
+use quorate_component::storage::{BlobName, StoredState};
 use quorate_engine::engine::has_result_summary;
-use quorate_types::ids::PlanDigest;
 use serde::{Deserialize, Serialize};
+
+use super::result_aliases::has_snapshot;
 
 /// Distinguishes a directory from its copies. The device number can change with a reboot.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -31,11 +32,11 @@ impl DirectoryId {
     }
 }
 
-/// What a start finds in the directory of the snapshots.
+/// What a start finds in the directories of the snapshots and the results.
 pub(super) struct SnapshotListing {
     pub directory: DirectoryId,
-    /// The name of each file, and its change time since the Unix epoch before this start.
-    pub change_times: Vec<(PlanDigest, Duration)>,
+    /// The name of each snapshot and each result, and its change time since the Unix epoch before this start.
+    pub change_times: Vec<(BlobName, Duration)>,
     /// Whether this start has completed an interrupted write, which sets the file's change time.
     pub has_renamed_files: bool,
 }
@@ -60,10 +61,21 @@ impl DataStamp {
     }
 
     /// Returns whether another program may have written a file of `listing` that `stored` takes for a result.
-    /// The party itself writes a result before the commit of its summary.
-    pub(super) fn detect_restore(&self, listing: &SnapshotListing, stored: &StoredState) -> bool {
-        let is_changed_result = |&(name, changed_at): &(PlanDigest, Duration)| {
-            changed_at > self.committed_at && has_result_summary(stored, name)
+    ///
+    /// The party itself writes a result's snapshot before the commit of its summary. It changes only a file that
+    /// `is_final_snapshot` after that, by the removal of its link, and leaves no link without a snapshot.
+    pub(super) fn detect_restore(
+        &self,
+        (listing, stored): (&SnapshotListing, &StoredState),
+        is_final_snapshot: impl Fn(BlobName) -> bool,
+    ) -> bool {
+        let is_changed_result = |&(name, changed_at): &(BlobName, Duration)| match name {
+            _ if changed_at <= self.committed_at => false,
+            BlobName::Checkpoint(slot) => {
+                has_result_summary(stored, slot) && !is_final_snapshot(name)
+            }
+            BlobName::Result(plan) => !has_snapshot(&stored.blobs, plan) && is_final_snapshot(name),
+            BlobName::Content(_) => false,
         };
         listing.directory != self.directory || listing.change_times.iter().any(is_changed_result)
     }

@@ -191,7 +191,9 @@ impl Storage {
         let (blob_files, blob_names, listing) =
             BlobFiles::open_directory(config, Arc::clone(&statistics))?;
         stored.blobs = blob_names;
-        record_store.compare_stamp(&listing, &mut stored);
+        record_store.compare_stamp((&listing, &mut stored), |name| {
+            blob_files.is_final_snapshot(name)
+        });
         let (spool, spool_files) =
             SpoolFiles::open_directory(config, Arc::clone(&sink)).with_path(directory)?;
         stored.spool_files = spool_files;

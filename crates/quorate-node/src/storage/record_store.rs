@@ -17,7 +17,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use quorate_component::storage::{
-    BOOTSTRAP_KEY, COPIED_STATE_KEY, DiskCondition, StoredState, UNCHECKED_FILES_KEY,
+    BOOTSTRAP_KEY, BlobName, COPIED_STATE_KEY, DiskCondition, StoredState, UNCHECKED_FILES_KEY,
     UNSYNCED_COPY_KEY,
 };
 use quorate_protocol::host::has_only_first_mark;
@@ -168,10 +168,14 @@ impl RecordStore {
     }
 
     /// Marks the files of `stored` as unchecked if `listing` shows that they were restored.
-    pub(super) fn compare_stamp(&mut self, listing: &SnapshotListing, stored: &mut StoredState) {
+    pub(super) fn compare_stamp(
+        &mut self,
+        (listing, stored): (&SnapshotListing, &mut StoredState),
+        is_final_snapshot: impl Fn(BlobName) -> bool,
+    ) {
         self.directory = Some(listing.directory);
-        self.is_restored =
-            (self.state_file.stamp).is_some_and(|stamp| stamp.detect_restore(listing, stored));
+        self.is_restored = (self.state_file.stamp)
+            .is_some_and(|stamp| stamp.detect_restore((listing, stored), is_final_snapshot));
         if self.is_restored {
             tracing::warn!("another program has changed the data directory: checking all files");
             (stored.records).insert(UNCHECKED_FILES_KEY.into(), Bytes::new());

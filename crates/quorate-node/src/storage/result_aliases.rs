@@ -36,6 +36,11 @@ pub(super) fn is_copy(data: &[u8]) -> bool {
     data.len() > PREFIX_BYTES && data[0] == COPY_VERSION
 }
 
+/// Returns whether `names` has a snapshot of `plan`.
+pub(super) fn has_snapshot(names: &BTreeSet<BlobName>, plan: PlanDigest) -> bool {
+    (list_snapshot_names(plan).iter()).any(|&name| names.contains(&Checkpoint(name)))
+}
+
 /// The links and copies of one store.
 #[derive(Default)]
 pub(super) struct Aliases {
@@ -74,14 +79,16 @@ fn link_file(source: &Path, target: &Path) -> io::Result<()> {
 }
 
 impl BlobFiles {
+    /// Returns whether the path of `name` has a last snapshot with shares.
+    pub(super) fn is_final_snapshot(&self, name: BlobName) -> bool {
+        read_prefix(&self.get_path(name)).is_ok_and(|prefix| find_final_plan(&prefix).is_some())
+    }
+
     /// Removes the links and copies from `names`, and adds the blobs that it restores from them. Only the results
     /// with a snapshot can be links, unless the store `is_restored`.
     pub(super) fn load_aliases(&self, names: &mut BTreeSet<BlobName>, is_restored: bool) {
-        let has_snapshot = |plan| {
-            (list_snapshot_names(plan).iter()).any(|&name| names.contains(&Checkpoint(name)))
-        };
         let candidates = Vec::from_iter(names.iter().copied().filter(|&name| match name {
-            BlobName::Result(plan) => is_restored || has_snapshot(plan),
+            BlobName::Result(plan) => is_restored || has_snapshot(names, plan),
             Checkpoint(_) => true,
             BlobName::Content(_) => false,
         }));

@@ -17,7 +17,7 @@ fn open_store(disk: &Disk) -> RecordStore {
     let (mut store, mut stored) =
         RecordStore::open_directory(&disk.config, OWNER.into(), Arc::default()).unwrap();
     let (.., listing) = BlobFiles::open_directory(&disk.config, Arc::default()).unwrap();
-    store.compare_stamp(&listing, &mut stored);
+    store.compare_stamp((&listing, &mut stored), |_| false);
     store
 }
 

@@ -9,7 +9,7 @@ use super::*;
 
 const PLAN: PlanDigest = PlanDigest(Digest([1; 32]));
 /// Longer than the resolution of a file's change time.
-const RESTORE_DELAY: Duration = Duration::from_millis(50);
+pub(super) const RESTORE_DELAY: Duration = Duration::from_millis(50);
 
 fn is_unchecked(run: &OpenDisk) -> bool {
     run.stored.records.contains_key(&UNCHECKED_FILES_KEY[..])

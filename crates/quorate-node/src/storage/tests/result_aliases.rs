@@ -8,6 +8,7 @@ use quorate_engine::engine::list_snapshot_names;
 use quorate_types::ids::PlanDigest;
 
 use super::blobs::get_blob_path;
+use super::restored_files::RESTORE_DELAY;
 use super::*;
 
 const PLAN: PlanDigest = PlanDigest(Digest([1; 32]));
@@ -130,4 +131,40 @@ fn a_snapshot_that_replaces_a_copy_is_not_deleted_with_the_result() {
     run.write_blob(snapshot, &[6]).unwrap();
     delete_blob(&run, RESULT);
     assert_eq!(run.read_blob(snapshot), Ok(Bytes::from_static(&[6])));
+}
+
+/// Writes the last snapshot and commits its summary. Returns the content of the link.
+fn commit_final_snapshot(disk: &Disk, run: &OpenDisk) -> Vec<u8> {
+    (run.write_blob(list_snapshots()[0], &build_final_snapshot())).unwrap();
+    run.write_record(&format!("e{}", "\x01".repeat(33)), "summary");
+    std::thread::sleep(RESTORE_DELAY);
+    fs::read(get_blob_path(disk, RESULT)).unwrap()
+}
+
+/// The file replaces a hard link, which sets the snapshot's change time after the last commit.
+#[test]
+fn the_write_of_a_result_file_is_no_restore() {
+    let disk = &Disk::new();
+    let run = disk.open_storage();
+    commit_final_snapshot(disk, &run);
+    run.write_blob(RESULT, SHARES).unwrap();
+    drop(run);
+    assert!(!disk.open_storage().stored.has_unchecked_files());
+}
+
+/// The backup has the last commit, and is copied into the existing directories, so the state file detects nothing.
+#[test]
+fn an_early_copy_of_the_results_restores_the_last_snapshot_beside_the_current_log() {
+    let (disk, [snapshot, _]) = (&Disk::new(), list_snapshots());
+    let run = disk.open_storage();
+    let early_copy = commit_final_snapshot(disk, &run);
+    run.write_blob(RESULT, SHARES).unwrap();
+    delete_blob(&run, snapshot);
+    run.write_record("archive", "entry");
+    drop(run);
+    std::thread::sleep(RESTORE_DELAY);
+    fs::write(get_blob_path(disk, RESULT), early_copy).unwrap();
+    let run = disk.open_storage();
+    assert_eq!(run.stored.blobs, [snapshot].into());
+    assert_eq!(run.read_blob(snapshot), Ok(build_final_snapshot().into()));
 }
