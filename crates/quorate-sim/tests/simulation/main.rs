@@ -50,3 +50,4 @@ mod submission_hops;
 mod tail;
 mod uncommitted_restart;
 mod wire_forms;
+mod wrong_seeds;
