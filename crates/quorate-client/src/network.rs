@@ -26,7 +26,7 @@ use crate::error::ClientError;
 use crate::host::config_files::{ClientConfig, ConfigFiles};
 use crate::host::disk_cache::find_cache_directory;
 use crate::host::environment::{Channel, ChannelEvent, Environment};
-use crate::input::submission_turn::{SubmissionTurn, count_turns, is_crowded};
+use crate::input::submission_turn::{count_turns, is_crowded, write_turn_count};
 use crate::roster::fetcher::ChainFetcher;
 use crate::roster::own_chain::{find_own_chain, load_own_chain};
 
@@ -64,10 +64,10 @@ impl ClientSetup {
         })
     }
 
-    /// Blocks until few processes of this user submit an input, but at most for about `max_wait`.
-    pub fn wait_for_turn(&self, max_wait: Duration) -> SubmissionTurn {
+    /// Tells the processes in [`crate::SubmissionTurn::wait_for_turn`] how many may have a turn.
+    pub fn publish_turn_count(&self, config_path: &Path) {
         let turn_count = count_turns(&self.membership.roster, self.membership.member);
-        SubmissionTurn::wait_for_turn(turn_count, max_wait)
+        write_turn_count(config_path, turn_count);
     }
 
     /// Starts to connect for submissions, through the bank's own party or one other. Needs a tokio runtime.

@@ -10,9 +10,10 @@ mod roles;
 mod tests;
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 
 use curve25519_dalek::MontgomeryPoint;
+use curve25519_dalek::constants::EIGHT_TORSION;
 use ed25519_dalek::VerifyingKey;
 use quorate_math::{ParameterError, SharingParameters};
 use rand::CryptoRng;
@@ -480,13 +481,24 @@ fn validate_member(Member { name, keys }: &Member) -> Result<VerifyingKey, Roste
         return Err(RosterError::InvalidName(name.clone()));
     }
     // Every agreement with a point of small order is zero, and so public (RFC 7748, section 6.1).
-    let cofactor_bits = [true, false, false, false].into_iter();
-    let is_contributory = MontgomeryPoint(keys.sealing_key)
-        .mul_bits_be(cofactor_bits)
-        .0
-        != [0; 32];
+    let is_contributory = !has_small_order(&keys.sealing_key);
     VerifyingKey::from_bytes(&keys.signing_key)
         .ok()
         .filter(|key| !key.is_weak() && is_contributory)
         .ok_or_else(|| RosterError::InvalidKey(name.clone()))
+}
+
+/// Compares the X25519 `key` with the few such points. A multiplication by the cofactor costs a field
+/// inversion per member, in every process that reads the roster.
+fn has_small_order(key: &[u8; 32]) -> bool {
+    static POINTS: LazyLock<Vec<MontgomeryPoint>> = LazyLock::new(|| {
+        // The twist has one further point of small order, with the coordinate -1.
+        let mut minus_one = [0xff; 32];
+        (minus_one[0], minus_one[31]) = (0xec, 0x7f);
+        let points = EIGHT_TORSION[1..=4]
+            .iter()
+            .map(|point| point.to_montgomery());
+        points.chain([MontgomeryPoint(minus_one)]).collect()
+    });
+    POINTS.contains(&MontgomeryPoint(*key))
 }

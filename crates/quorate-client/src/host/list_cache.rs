@@ -27,6 +27,8 @@ pub(crate) struct ListCache {
     /// The lists that are being read. One operation fills a cell for all that need it.
     pending_lists: Arc<Mutex<BTreeMap<ContentId, Weak<PendingList>>>>,
     disk: Option<DiskCache>,
+    /// The small programs, which most jobs share.
+    programs: Option<DiskCache>,
     /// The blobs of the last list, unless they are written to disk. Its amendment reuses them.
     retained_blobs: Arc<Mutex<Vec<Blob>>>,
 }
@@ -34,10 +36,12 @@ pub(crate) struct ListCache {
 impl ListCache {
     pub(crate) fn set_cache_directory(&mut self, directory: &Path) {
         self.disk = Some(DiskCache::new(directory.join("lists"), MAX_FILE_COUNT));
+        self.programs = Some(DiskCache::new(directory.join("programs"), MAX_FILE_COUNT));
     }
 
     pub(crate) fn redirect_writes_to_memory(&mut self) {
-        (self.disk.iter_mut()).for_each(DiskCache::redirect_writes_to_memory);
+        (self.disk.iter_mut().chain(&mut self.programs))
+            .for_each(DiskCache::redirect_writes_to_memory);
     }
 
     /// Returns the directory in which the list `content` is kept.
@@ -45,6 +49,11 @@ impl ListCache {
         self.disk
             .as_ref()
             .filter(|_| content.size_bytes >= MIN_FILE_BYTES)
+    }
+
+    /// Returns the directory in which the program `content` is kept.
+    pub(crate) fn get_program_disk(&self, content: ContentId) -> Option<&DiskCache> {
+        (self.programs.as_ref()).filter(|_| content.size_bytes < MIN_FILE_BYTES)
     }
 
     /// Adds the blobs of a `list` that this client has uploaded.

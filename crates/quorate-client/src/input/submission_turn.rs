@@ -1,13 +1,14 @@
 //! Limits how many of a host's submissions are in progress at a time.
 //!
-//! The others have no connection and no parsed file, so their wait costs neither the parties nor the host anything.
+//! The others have no connection, no roster and no parsed file, so their wait costs neither the parties nor the host anything.
 
 use std::fs::{File, TryLockError};
+use std::path::Path;
 use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
 use quorate_api::statement::InputReceipt;
-use quorate_types::ids::MemberId;
+use quorate_types::ids::{Digest, MemberId};
 use quorate_types::roster::Roster;
 use quorate_types::time::Timestamp;
 use tokio::sync::Semaphore;
@@ -67,18 +68,23 @@ impl SubmissionTurn {
         (self.index > 0 || self.has_waited).then_some(self.index)
     }
 
-    /// Blocks until fewer than `turn_count` processes of this user have a turn, but at most for about `max_wait`.
-    pub(crate) fn wait_for_turn(turn_count: usize, max_wait: Duration) -> Self {
-        match open_cache() {
-            Some(cache) => Self::wait_in_queue(&cache, turn_count, max_wait),
-            None => Self::default(),
-        }
+    /// Blocks until few processes of this user have a turn, but at most for about `max_wait`. Their number is the one
+    /// that the last [`crate::ClientSetup::publish_turn_count`] for the `client.toml` at `config_path` has stored.
+    pub fn wait_for_turn(config_path: &Path, max_wait: Duration) -> Self {
+        let (Some(cache), name) = (open_cache(), format_count_name(config_path)) else {
+            return Self::default();
+        };
+        Self::wait_in_queue(&cache, || read_turn_count(&cache, &name), max_wait)
     }
 
     /// The processes queue for one lock in the kernel, and so start about in the order of their arrival.
-    fn wait_in_queue(cache: &DiskCache, turn_count: usize, max_wait: Duration) -> Self {
+    fn wait_in_queue(
+        cache: &DiskCache,
+        count_turns: impl Fn() -> usize,
+        max_wait: Duration,
+    ) -> Self {
         let started_at = Instant::now();
-        let poll_turn = || Self::poll_turn(cache, turn_count, started_at.elapsed(), max_wait);
+        let poll_turn = || Self::poll_turn(cache, count_turns(), started_at.elapsed(), max_wait);
         if let Some(turn) = poll_turn() {
             return turn;
         }
@@ -136,7 +142,27 @@ impl SubmissionTurn {
 
 fn open_cache() -> Option<DiskCache> {
     let directory = find_cache_directory()?.join("submissions");
-    Some(DiskCache::new(directory, MAX_TURN_COUNT))
+    // Removing the file of a lock would add a turn.
+    Some(DiskCache::new(directory, 16 * MAX_TURN_COUNT))
+}
+
+fn format_count_name(config_path: &Path) -> String {
+    let path = std::path::absolute(config_path).unwrap_or_default();
+    Digest::from_bytes(path.as_os_str().as_encoded_bytes()).to_string()
+}
+
+fn read_turn_count(cache: &DiskCache, name: &str) -> usize {
+    let count = cache.read_file(name).and_then(|data| data.first().copied());
+    usize::from(count.unwrap_or_default()).clamp(MIN_TURN_COUNT, MAX_TURN_COUNT)
+}
+
+/// Stores `turn_count` for the processes with `config_path`. Thousands can wait on one host, and the roster of 1,500 banks
+/// would take each 30 ms and 20 MB.
+pub(crate) fn write_turn_count(config_path: &Path, turn_count: usize) {
+    let name = format_count_name(config_path);
+    if let Some(cache) = open_cache().filter(|cache| read_turn_count(cache, &name) != turn_count) {
+        cache.write_file(&name, &[turn_count as u8]);
+    }
 }
 
 impl Drop for SubmissionTurn {
@@ -247,7 +273,7 @@ mod tests {
         std::thread::scope(|scope| {
             for _ in 0..8 {
                 scope.spawn(|| {
-                    let _turn = SubmissionTurn::wait_in_queue(&cache, 2, Duration::MAX);
+                    let _turn = SubmissionTurn::wait_in_queue(&cache, || 2, Duration::MAX);
                     let permit = permits.try_acquire();
                     assert!(permit.is_ok(), "a third process has a turn");
                     std::thread::sleep(POLL_INTERVAL);

@@ -163,8 +163,8 @@ pub(crate) async fn download_job<E: Environment>(
             None => Ok(None),
         }
     };
-    let download_program = download_job_without_list(client, first_party, instance, deadline);
-    let (job, counterparties) = tokio::try_join!(download_program, download_list)?;
+    let download_rest = download_job_without_list(client, first_party, instance, deadline);
+    let (job, counterparties) = tokio::try_join!(download_rest, download_list)?;
     Ok(Job {
         counterparties,
         ..job
@@ -179,7 +179,7 @@ pub(crate) async fn download_job_without_list<E: Environment>(
     deadline: Timestamp,
 ) -> Result<Job, ClientError> {
     let (id, specification) = (instance.get_id(), instance.get_specification().clone());
-    let data = download_content(client, &id, specification.program, first_party, deadline).await?;
+    let data = download_program(client, &id, specification.program, first_party, deadline).await?;
     let roster = client.roster.clone();
     let decode_program = move || specification.decode_program(&roster, &data);
     let program =
@@ -195,6 +195,27 @@ pub(crate) async fn download_job_without_list<E: Environment>(
         late_terms: None,
         exceeds_missed_list: false,
     })
+}
+
+/// Reads a small program from the cache if that has it, which saves a submission a round trip.
+async fn download_program<E: Environment>(
+    client: &Client<E>,
+    job: &JobId,
+    content: ContentId,
+    first_party: PartyId,
+    deadline: Timestamp,
+) -> Result<Bytes, ClientError> {
+    let (disk, name) = (
+        client.list_cache.get_program_disk(content),
+        content.digest.to_string(),
+    );
+    let cached = disk.and_then(|disk| disk.read_file(&name));
+    if let Some(data) = cached.filter(|data| ContentId::from_bytes(data) == content) {
+        return Ok(data.into());
+    }
+    let data = download_content(client, job, content, first_party, deadline).await?;
+    disk.inspect(|disk| disk.write_file(&name, &data));
+    Ok(data)
 }
 
 /// Like [`read_schedule`], with the amendments of the occurrence.

@@ -237,3 +237,24 @@ fn an_added_party_raises_the_threshold_as_far_as_dealt_randomness_requires() {
     let parameters = roster.apply_change(change).unwrap().get_parameters();
     assert_eq!((parameters.threshold, parameters.is_dealt), (3, true));
 }
+
+#[test]
+fn the_list_of_small_orders_matches_a_multiplication_by_the_cofactor() {
+    let near_modulus = (0..=u8::MAX).flat_map(|low_byte| {
+        [(0, 0), (0xff, 0x7f)].map(|(middle_byte, high_byte)| {
+            let mut key = [middle_byte; 32];
+            (key[0], key[31]) = (low_byte, high_byte);
+            key
+        })
+    });
+    let mut small_count = 0;
+    for mut key in near_modulus.chain(EIGHT_TORSION.map(|point| point.to_montgomery().0)) {
+        for _ in 0..2 {
+            let product = MontgomeryPoint(key).mul_bits_be([true, false, false, false].into_iter());
+            assert_eq!(has_small_order(&key), product.0 == [0; 32], "{key:?}");
+            small_count += usize::from(has_small_order(&key));
+            key[31] ^= 0x80;
+        }
+    }
+    assert_eq!(small_count, 2 * (5 + 8));
+}

@@ -6,7 +6,7 @@ use std::time::Duration;
 use quorate_api::job_id::JobId;
 use quorate_client::{
     ClientSetup, FileInput, FileSummary, InputSettings, Job, NetworkClient, ParsingTurn, SavedFile,
-    format_time,
+    SubmissionTurn, format_time,
 };
 use quorate_files::{CounterpartyList, InputFile, InputOptions, read_file_with_progress};
 use quorate_types::ids::Digest;
@@ -239,9 +239,11 @@ fn run_with_input<T>(
 ) -> anyhow::Result<T> {
     quorate_node::disable_huge_pages();
     let bytes = read_input(connection, path)?;
-    let setup = ClientSetup::load_files(&connection.config)?;
     show_activity("waiting for the bank's other submissions");
-    let turn = setup.wait_for_turn(connection.compute_remaining_time() / 2);
+    let max_wait = connection.compute_remaining_time() / 2;
+    let turn = SubmissionTurn::wait_for_turn(&connection.config, max_wait);
+    let setup = ClientSetup::load_files(&connection.config)?;
+    setup.publish_turn_count(&connection.config);
     show_activity("parsing the file");
     let parsing_turn = ParsingTurn::wait_for_turn(connection.compute_remaining_time() / 2);
     let file = parse_input(connection, path, bytes, options)?;

@@ -26,7 +26,9 @@ const MAX_CONCURRENT_CHUNK_COUNT: usize = 4;
 const LOCK_PROGRESS_TIMEOUT: Duration = Duration::from_secs(3);
 /// The downloads of a bank that do not start at its own party share a lock per power of this size ratio.
 const LOCK_SIZE_RATIO: u64 = 4;
-const LOCK_POLL_INTERVAL: Duration = Duration::from_millis(10);
+/// A waiting process polls at an eighth of its wait so far, within these bounds.
+const MIN_POLL_INTERVAL: Duration = Duration::from_millis(10);
+const MAX_POLL_INTERVAL: Duration = Duration::from_millis(250);
 
 /// Returns the rows of the list `root` of `job`. Concurrent operations download and decode it once.
 pub(super) async fn download_list<E: Environment>(
@@ -134,7 +136,8 @@ pub(crate) async fn download_through_cache<E: Environment>(
     };
     // The process that holds a lock may be stopped. Its waiters then compete for the next lock.
     let (mut lock_name, mut lock_count, mut lock) = (first_lock_name.clone(), 0, None);
-    let (mut marker, mut progressed_at) = (None, client.environment.get_time());
+    let started_at = client.environment.get_time();
+    let (mut marker, mut progressed_at) = (None, started_at);
     loop {
         if let Some(data) = read_file().await {
             return Ok(data.into());
@@ -162,7 +165,8 @@ pub(crate) async fn download_through_cache<E: Environment>(
                     (lock_name, marker, progressed_at) =
                         (format!("{first_lock_name}.{lock_count}"), None, now);
                 }
-                client.sleep_until(now + LOCK_POLL_INTERVAL).await;
+                let interval = ((now - started_at) / 8).clamp(MIN_POLL_INTERVAL, MAX_POLL_INTERVAL);
+                client.sleep_until(now + interval).await;
             }
             Err(_) => break,
         }
