@@ -22,6 +22,7 @@ One file per design decision: the problem, the options, their measurements and w
 - [Users' programs over the integers](integer-programs.md)
 - [A cheaper top-k in users' programs](program-top-k.md)
 - [Division and selection along an axis](program-division.md)
+- [Programs on bits, without dealers](programs-on-bits.md)
 - [Programs over a counterparty list](list-programs.md)
 - [Programs that cannot fit](program-limits.md)
 - [The vector machine](evaluation.md)

@@ -42,9 +42,10 @@ cannot connect an output to a cell.
 
 This argument is model-labelled, and was written by the model that wrote the circuit.
 
+Range proofs [later made every operand deterministic](programs-on-bits.md#the-circuits).
+
 ## Not built
 
 | case | what it needs |
 | --- | --- |
-| an operand with comparisons or divisions | new bundles for every epoch that starts before the publication |
 | selections among several operands | stages that several adaptive selections share |

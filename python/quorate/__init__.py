@@ -21,6 +21,7 @@ from quorate.functions import (
     divide,
     maximum,
     minimum,
+    sqrt,
     stack,
     where,
 )
@@ -40,7 +41,14 @@ from quorate.records import (
     RosterStatus,
     RowChange,
 )
-from quorate.selection import compute_quantile, find_top_k, mark_top_k, take_along_axis
+from quorate.selection import (
+    argsort,
+    compute_quantile,
+    find_top_k,
+    mark_top_k,
+    sort,
+    take_along_axis,
+)
 from quorate.tokens import TokenSummary, create_token, list_tokens, revoke_token
 
 _shutdown.register_shutdown()
@@ -77,6 +85,7 @@ __all__ = [
     "SkippedIdsWarning",
     "TokenSummary",
     "UnfinishedError",
+    "argsort",
     "broadcast_to",
     "compute_quantile",
     "concatenate",
@@ -88,6 +97,8 @@ __all__ = [
     "maximum",
     "minimum",
     "revoke_token",
+    "sort",
+    "sqrt",
     "stack",
     "take_along_axis",
     "verify_documents",

@@ -30,6 +30,9 @@ Axes: TypeAlias = int | tuple[int, ...] | None
 
 DEFAULT_QUOTIENT_DECIMAL_PLACES = 6
 
+# The high parts of a list's longest sum differ by less than 2^59, and can therefore be compared.
+LIMB_RADIX = 2**25
+
 
 class Array:
     """A fixed-point array whose shape and range are known, and whose elements are secret.
@@ -217,13 +220,30 @@ class Array:
         """Returns the largest elements along `axis`, or the largest of all."""
         return self._reduce("maximum", axis, keepdims)
 
-    def sum_groups(self, column: str, max_group_count: int) -> Array:
+    def sum_groups(
+        self, column: str, max_group_count: int, *, limit: Number | None = None
+    ) -> Array:
         """Returns the sums over the counterparties with one value in `column` of the list.
 
         An axis over these groups, in order of first appearance, replaces that over the list.
+        With `limit`, a sum saturates at plus and minus that value, and so cannot overflow.
         """
-        fields = {"operand": self, "column": column, "max_group_count": max_group_count}
-        return self._derive("list", sum_groups=fields)
+
+        def sum_part(part: Array) -> Array:
+            fields = {"operand": part, "column": column, "max_group_count": max_group_count}
+            return part._derive("list", sum_groups=fields)
+
+        if limit is None:
+            return sum_part(self)
+        bound = scale_values("limit", limit, self.decimal_places).item()
+        if bound < 1:
+            raise ProgramError(f"limit is {limit}, expected a positive number")
+        integers = Array(self._builder, self._index)
+        high, low = sum_part(integers // LIMB_RADIX), sum_part(integers % LIMB_RADIX)
+        # The low parts are not negative, so beyond these bounds the sum is beyond the limit too.
+        high = high.clip((-bound - int(low.bounds[1])) // LIMB_RADIX, bound // LIMB_RADIX + 1)
+        sums = (high * LIMB_RADIX + low).clip(-bound, bound)
+        return Array(self._builder, sums._index, self.decimal_places)
 
     def expand_groups(self) -> Array:
         """Returns, for each counterparty, the element that belongs to its group."""
@@ -254,9 +274,10 @@ class Array:
             return self
         return self._derive("reshape", operand=self, shape=lengths)
 
-    def transpose(self, axes: Sequence[int] | None = None) -> Array:
+    def transpose(self, axes: Shape | None = None, *other_axes: int) -> Array:
         """Returns the array with its axes in the order `axes`, or reversed."""
-        order = tuple(reversed(range(self.ndim)) if axes is None else axes)
+        order = convert_shape(range(self.ndim)[::-1] if axes is None else axes)
+        order += convert_shape(other_axes)
         return self._derive("transpose", operand=self, axes=normalize_axis_tuple(order, self.ndim))
 
     def take(self, indices: npt.ArrayLike, axis: int) -> Array:

@@ -30,6 +30,19 @@ def maximum(left: Operand, right: Operand) -> Array:
     return apply_binary("maximum", left, right)
 
 
+def sqrt(array: Array, decimal_places: int | None = None) -> Array:
+    """Returns the square roots, rounded down to `decimal_places` or to those of `array`.
+
+    The root of a negative element is zero, because a failure would reveal its sign.
+    """
+    if array.bounds[0] < 0:
+        array = maximum(array, 0)
+    if decimal_places is None:
+        decimal_places = array.decimal_places
+    radicand = array.rescale(2 * decimal_places)
+    return radicand._derive("square_root", decimal_places, operand=radicand)
+
+
 def broadcast_to(array: Array, shape: Shape) -> Array:
     """Returns `array` repeated to `shape`."""
     return array._derive("broadcast", operand=array, shape=convert_shape(shape))

@@ -53,6 +53,17 @@ def mark_top_k(vector: Array, count: int) -> Array:
     return vector._derive("top_k_mask", 0, operand=vector, count=count)
 
 
+def sort(array: Array, axis: int = -1) -> Array:
+    """Returns the elements along `axis` in ascending order. The axis must not be over the list."""
+    values, _ = array._builder.sort_along_axis(array._index, axis)
+    return Array(array._builder, values, array.decimal_places)
+
+
+def argsort(array: Array, axis: int = -1) -> Array:
+    """Returns the indices that `sort` takes its elements from. Equal elements keep their order."""
+    return Array(array._builder, array._builder.sort_along_axis(array._index, axis)[1])
+
+
 def take_along_axis(array: Operand, indices: Operand, axis: int = -1) -> Array:
     """Returns the elements of `array` at the secret `indices`, whose bounds must fit `axis`."""
     array, indices = convert_operands(array, indices)

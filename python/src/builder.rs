@@ -69,6 +69,12 @@ impl Builder {
         Ok((values.0, indices.0))
     }
 
+    fn sort_along_axis(&mut self, operand: usize, axis: isize) -> PyResult<(usize, usize)> {
+        let (values, indices) =
+            (self.0.sort_along_axis(Array(operand), axis)).map_err(convert_program_error)?;
+        Ok((values.0, indices.0))
+    }
+
     fn take_along_axis(&mut self, operand: usize, indices: usize, axis: isize) -> PyResult<usize> {
         get_index(self.0.take_along_axis(Array(operand), Array(indices), axis))
     }

@@ -104,3 +104,23 @@ def test_a_quantile_follows_the_length_of_the_list(method):
         assert (
             outputs["quantile"].tolist() == np.quantile(values, quantiles, method=method).tolist()
         )
+
+
+@pytest.mark.parametrize("sign", [1, -1])
+def test_sums_of_the_largest_amounts_are_exact_up_to_their_limit(sign):
+    banks = [f"bank-{number:02}" for number in range(1, 12)]
+    builder = quorate.ProgramBuilder(banks)
+    builder.declare_list(50_000)
+    amounts = builder.declare_input(
+        "amount", minimum=-(10**11), maximum=10**11, decimal_places=2, by_id=True
+    )
+    with pytest.raises(quorate.ProgramError, match="could overflow"):
+        amounts.sum(axis=0).sum_groups("sector", 5)
+    with pytest.raises(quorate.ProgramError, match="over the list"):
+        quorate.sort(amounts)
+    sums = amounts.sum(axis=0).sum_groups("sector", 5, limit=5 * 10**13)
+    builder.declare_output("sector", sums, "risk-desk")
+    values = [sign * Decimal(text) for text in ["90000000000.01", "100000000000"] * 50]
+    inputs = {bank: {"counterparty_id": LIST.counterparty_id, "amount": values} for bank in banks}
+    outputs = builder.build_program().evaluate_outputs(inputs, LIST)
+    assert outputs["sector"].tolist() == [550 * values[0], sign * 5 * 10**13]

@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use quorate_math::{LinearHash, PrssSeed, write_permutation_share};
+use quorate_math::{Field, LinearHash, PrssSeed, write_permutation_share};
 use rand::rngs::StdRng;
 use rand::{RngCore, SeedableRng};
 
@@ -15,7 +15,8 @@ use crate::machine::{
     WireVector, evaluate_view,
 };
 use crate::stage::{
-    Encoding, InputId, InputSource, Masking, OpeningId, Release, Stage, Step, VariableId,
+    Encoding, InputId, InputSource, MaskSummand, Masking, OpeningId, Release, Stage, Step,
+    VariableId,
 };
 use crate::{InputKind, InputPart, Program, ProgramContext, ProgramError};
 
@@ -160,6 +161,24 @@ impl CleartextEvaluator {
         Ok(())
     }
 
+    /// Splits the mask of a variable into uniform summands, of which the first is the rest.
+    fn compute_summand(&self, summand: MaskSummand) -> Vec<u8> {
+        let variable = &self.variables[&summand.variable];
+        let draw_summand = |index: usize| {
+            let seed = u64::from(summand.variable.0) << 32 | (index as u64) << 24;
+            let mut rng = StdRng::seed_from_u64(seed ^ u64::from(self.mask_seed));
+            Field::Prime.sample_vector(summand.element_count, &mut rng)
+        };
+        if summand.group_index > 0 {
+            return draw_summand(summand.group_index);
+        }
+        let mut rest = variable.masked.data.to_vec();
+        Field::Prime.subtract_vector(&mut rest, &variable.elements);
+        (1..summand.group_count)
+            .for_each(|index| Field::Prime.subtract_vector(&mut rest, &draw_summand(index)));
+        rest
+    }
+
     /// Returns the elements of each view of `release`.
     pub fn evaluate_release(&self, release: &Release) -> Result<Vec<Vec<u8>>, CleartextError> {
         let views = (0..release.views.len()).map(|view| evaluate_view(release, view, &mut &*self));
@@ -184,6 +203,9 @@ impl SecretSource for &CleartextEvaluator {
             Secret::Variable { id, .. } => output.copy_from_slice(&self.variables[&id].elements),
             Secret::Permutation(_) => write_permutation_share(&subset_seed, 1, output),
             Secret::SubsetRandomness(_, vector) => vector.write_share(&subset_seed, 1, output),
+            Secret::MaskSummand(summand) => {
+                summand.write_share(&self.compute_summand(summand), 1, false, output)
+            }
             Secret::PreparedMask { index, is_bits } => {
                 let seed = u64::from(self.preparation_seed) << 33 | u64::from(!is_bits) << 32;
                 StdRng::seed_from_u64(!(seed | u64::from(index))).fill_bytes(output);

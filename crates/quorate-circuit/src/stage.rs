@@ -128,7 +128,7 @@ pub enum Operation {
     },
     /// The public result of the opening that a variable of the previous checkpoint keeps.
     PublicVariable(VariableId),
-    /// An [`Operation::PublicVariable`] of the binary field that must be the result of an opening of bits.
+    /// An [`Operation::PublicVariable`] that must be the result of an opening of bits, for a stage of either field.
     PublicBits(VariableId),
     /// One bit of each element of an [`Operation::PublicVariable`] of the prime field, for a stage of
     /// the binary field.
@@ -138,6 +138,8 @@ pub enum Operation {
         /// Index of the bit, below [`PRIME_BIT_COUNT`].
         bit: usize,
     },
+    /// Bits with sharings of degree 2t, so only an opening can have them as a summand. They need PRSS.
+    MaskSummand(MaskSummand),
     /// Randomness that is hidden from this t-subset only. It has the dependencies of an
     /// [`Operation::Permutation`].
     SubsetRandomness(Subset, RandomVector),
@@ -208,6 +210,22 @@ pub enum Operation {
         /// The digit and the columns.
         translation: Translation,
     },
+}
+
+/// The high bit planes of the part of a variable's mask that one of [`Subset::list_holder_groups`] knows.
+/// Modulo the prime, the parts of all groups add up to the mask.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct MaskSummand {
+    /// A secret variable of the previous checkpoint, in the prime field.
+    pub variable: VariableId,
+    /// The length of the variable.
+    pub element_count: usize,
+    /// The index of the group.
+    pub group_index: usize,
+    /// The number of groups.
+    pub group_count: usize,
+    /// The index of the first plane. The last one is that of the top bit.
+    pub first_bit: usize,
 }
 
 /// The parameters of an [`Operation::Translate`].

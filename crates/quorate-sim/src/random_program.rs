@@ -3,9 +3,10 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
+use quorate_circuit::ProgramError;
 use quorate_circuit::custom::{
-    BankInput, CustomProgram, Input, Operation, OutputArray, generate_extended_program,
-    generate_input, generate_program,
+    BankInput, CustomProgram, Input, Operation, OutputArray, ProgramBuilder,
+    generate_extended_program, generate_input, generate_program,
 };
 use quorate_types::ids::{BankId, Digest};
 use rand::{Rng, SeedableRng};
@@ -33,6 +34,9 @@ impl RandomProgram {
     /// The seeds whose programs also divide by arrays, select along an axis and sum by index.
     pub const EXTENDED_SEEDS: Range<u64> = 1 << 40..(1 << 40) + (1 << 32);
 
+    /// The seeds whose programs have comparisons that are long enough to be converted to bits.
+    pub const CONVERTED_SEEDS: Range<u64> = 1 << 41..(1 << 41) + (1 << 32);
+
     /// Returns the program. Every bank has an input, and may be absent.
     pub fn build_program(self) -> CustomProgram {
         let mut random = ChaCha8Rng::seed_from_u64(self.seed);
@@ -43,14 +47,17 @@ impl RandomProgram {
             true => generate_extended_program,
             false => generate_program,
         };
-        let tagged_program =
-            generate(&banks, "risk-desk", operation_count, &mut random).and_then(|program| {
-                let mut definition = program.get_definition().clone();
-                definition.operations.push(Operation::Input(
-                    Input::new(TAG_NAME, [64], 0..=1).with_default(0),
-                ));
-                definition.try_into()
-            });
+        let program = match Self::CONVERTED_SEEDS.contains(&self.seed) {
+            true => generate_converted_program(&banks, &mut random),
+            false => generate(&banks, "risk-desk", operation_count, &mut random),
+        };
+        let tagged_program = program.and_then(|program| {
+            let mut definition = program.get_definition().clone();
+            definition.operations.push(Operation::Input(
+                Input::new(TAG_NAME, [64], 0..=1).with_default(0),
+            ));
+            definition.try_into()
+        });
         tagged_program.expect("a generated program is within the limits")
     }
 
@@ -74,6 +81,27 @@ impl RandomProgram {
                 .expect("every input has a default"),
         )
     }
+}
+
+/// Returns a program that ranks the totals by all their pairs, and then does so with the ranks. Half of the programs end in a top-k.
+fn generate_converted_program(
+    banks: &[String],
+    random: &mut ChaCha8Rng,
+) -> Result<CustomProgram, ProgramError> {
+    let (mut builder, length) = (ProgramBuilder::new(banks), random.random_range(130..150));
+    let amounts =
+        builder.declare_input(Input::new("amount", [length], -1000..=1000).with_default(0))?;
+    let mut values = builder.sum_axes(amounts, &[0])?;
+    for _ in 0..2 {
+        let column = builder.reshape_array(values, [length, 1])?;
+        let is_less = builder.test_less(column, values)?;
+        values = builder.sum_axes(is_less, &[1])?;
+    }
+    if random.random() {
+        values = builder.find_top_k(values, 5)?.1;
+    }
+    builder.declare_output("result", values, ["risk-desk"])?;
+    builder.build_program()
 }
 
 /// Hashes the names and the values of `outputs`.

@@ -9,8 +9,8 @@ use quorate_math::{Field, MatrixShape, PermutationShape, Subset};
 use super::graph::{Expression, Graph, Vertex, get_expansion};
 use super::{fusion, lowering::Lowering, pruning};
 use crate::stage::{
-    Encoding, Indices, InputId, NodeId, Operation, PublicFunction, RandomVector, Release, Stage,
-    Term, Translation, VariableId,
+    Encoding, Indices, InputId, MaskSummand, NodeId, Operation, PublicFunction, RandomVector,
+    Release, Stage, Term, Translation, VariableId,
 };
 
 /// The numbers of the variables of one scope have this many bits.
@@ -57,6 +57,11 @@ impl Builder {
         builder
     }
 
+    /// Returns the field of all vectors.
+    pub fn get_field(&self) -> Field {
+        self.graph.field
+    }
+
     /// Returns the number of elements of `value`.
     pub fn get_length(&self, value: NodeId) -> usize {
         self.graph.get_vertex(value).length
@@ -66,6 +71,11 @@ impl Builder {
     /// store or reveal values up to layer `2r - 1`.
     pub fn get_layer(&self, value: NodeId) -> usize {
         self.graph.get_vertex(value).layer
+    }
+
+    /// Returns whether `value` is known to be the constant zero.
+    pub fn is_zero(&self, value: NodeId) -> bool {
+        self.graph.get_constant(value) == Some(0)
     }
 
     /// Returns a public vector with `scalar` in every element.
@@ -139,6 +149,32 @@ impl Builder {
         let id = self.resolve_variable(variable);
         let operation = Operation::PublicBitPlane { id, bit };
         self.push_leaf(operation, length, true, true)
+    }
+
+    /// Returns the bit planes of `summand`, at the cost of opening them.
+    pub fn open_mask_summand(&mut self, mut summand: MaskSummand) -> Vec<NodeId> {
+        summand.variable = self.resolve_variable(summand.variable);
+        let length = summand.get_length();
+        let bits = self.push_leaf(Operation::MaskSummand(summand), length, false, true);
+        let bits = self.open_sum(bits);
+        let offsets = (0..length).step_by(summand.get_plane_stride());
+        Vec::from_iter(
+            offsets.map(|offset| self.gather_strided(bits, offset, &[(summand.element_count, 1)])),
+        )
+    }
+
+    /// Returns the result of [`Self::sample_bits`] in the prime field that [`Self::store_published`] has kept.
+    /// The variable is the square of the opening's mask, from which the bits follow as in their own stage.
+    pub fn read_sampled_bits(&mut self, variable: VariableId, length: usize) -> NodeId {
+        let opened = self.read_published(variable, length);
+        let mask_square = self.read_elements(variable, length);
+        let (field, one) = (self.graph.field, self.create_constant(1, length));
+        let half = Term::Scaled(field.invert_element(2), one);
+        let square = self.sum_terms(length, [Term::Scaled(4, opened), Term::Scaled(1, one)]);
+        let inverse_root = self.map_public(square, PublicFunction::InverseSquareRoot);
+        let negated_square = Term::Scaled(field.negate_element(1), mask_square);
+        let shifted_mask = self.sum_terms(length, [Term::Scaled(1, opened), negated_square, half]);
+        self.sum_terms(length, [Term::Product(inverse_root, shifted_mask), half])
     }
 
     /// Returns randomness that only `subset` does not know.
@@ -340,8 +376,8 @@ impl Builder {
 
     /// Returns `value + mask` as a public vector.
     ///
-    /// `mask` must be uniform, prepared or made of bits that this stage samples, and hide no other
-    /// value.
+    /// `mask` must be uniform, and hide no other value. If an earlier stage has sampled it, every attempt
+    /// must compute the same `value`.
     pub fn publish_masked(&mut self, value: NodeId, mask: NodeId) -> NodeId {
         self.push_publication(value, mask, None)
     }
@@ -405,7 +441,8 @@ impl Builder {
             .push((self.resolve_variable(variable), opening));
     }
 
-    /// Keeps a result of [`Self::publish_masked`] in the next checkpoint, for [`Self::read_published`].
+    /// Keeps a result of [`Self::publish_masked`] in the next checkpoint, for [`Self::read_published`], or one of
+    /// [`Self::sample_bits`]. That takes no further opening.
     pub fn store_published(&mut self, variable: VariableId, published: NodeId) {
         self.outputs
             .push((self.resolve_variable(variable), published));

@@ -120,6 +120,7 @@ pub(crate) fn visit_operation(operation: &mut Operation, visit: &mut impl FnMut(
         | Operation::PublicBits(_)
         | Operation::PublicBitPlane { .. }
         | Operation::SubsetRandomness(..)
+        | Operation::MaskSummand(_)
         | Operation::PreparedMask { .. }
         | Operation::Mask(_)
         | Operation::Opened(_) => {}

@@ -26,7 +26,7 @@ struct Forms {
     new: NodeId,
     /// In an odd layer, `whole - new`. Otherwise `whole`.
     old: NodeId,
-    /// The opening of an `Open` or `Publish` vertex.
+    /// The opening of an `Open` or `Publish` vertex, or of `RandomBits` in the prime field.
     opening: OpeningId,
 }
 
@@ -197,6 +197,7 @@ impl<'a> Lowering<'a> {
     /// In the binary field the mask itself is the bit, which `r * r + r = 0` proves.
     fn lower_random_bits(&mut self, vertex: &Vertex) -> Forms {
         let (field, length) = (self.graph.field, vertex.length);
+        let opening = OpeningId(self.openings.len() as u32);
         let [mask, opened] = self.push_self_referring_opening(vertex, Masking::Fresh, |mask| {
             vec![Term::Product(mask, mask)]
         });
@@ -220,10 +221,14 @@ impl<'a> Lowering<'a> {
         let residual = self.push_sum(residual, length);
         self.zero_assertions.push(residual);
         let shifted_mask = self.push_sum(vec![Term::Scaled(1, mask), half], length);
-        Forms::from_node(self.push_sum(
+        let bits = self.push_sum(
             vec![Term::Product(inverse_root, shifted_mask), half],
             length,
-        ))
+        );
+        Forms {
+            opening,
+            ..Forms::from_node(bits)
+        }
     }
 
     /// Adds an opening whose terms depend on its own mask, and returns its mask and its result.

@@ -11,6 +11,7 @@ use super::{
     ListOperation, Notation, Operation, Output, RankFormula, Reduction,
 };
 use crate::ProgramError;
+use crate::integer::MAX_RANKED_COUNT;
 
 type Outcome<T = Array> = Result<T, ProgramError>;
 
@@ -293,7 +294,7 @@ impl ProgramBuilder {
         self.push_atomically(|builder| {
             let operand = builder.swap_with_last_axis(operand, axis)?;
             // Only the operations on vectors can filter first.
-            if builder.get_type(operand)?.shape.len() == 1 {
+            if builder.get_type(operand)?.shape.len() == 1 && count <= MAX_RANKED_COUNT {
                 return builder.find_top_k(operand, count);
             }
             let values = builder.push_operation(Operation::RowTopKValues { operand, count })?;
@@ -303,6 +304,27 @@ impl ProgramBuilder {
                 builder.swap_with_last_axis(indices, axis)?,
             ))
         })
+    }
+
+    /// Returns the elements along `axis` in ascending order, and their indices. Equal elements keep their order.
+    pub fn sort_along_axis(&mut self, operand: Array, axis: isize) -> Outcome<(Array, Array)> {
+        self.push_atomically(|builder| {
+            let index = builder.resolve_axis(operand, axis)?;
+            if builder.is_list_axis(operand, index) {
+                return Err(ProgramError::InvalidParameters(format!(
+                    "axis {axis} is over the list, whose length can change; take a top-k or quantiles along it"
+                )));
+            }
+            let (length, zero) = (builder.get_type(operand)?.shape[index], builder.create_scalar(0)?);
+            let negated = builder.subtract_arrays(zero, operand)?;
+            let (values, indices) = builder.find_top_k_along_axis(negated, length, axis)?;
+            Ok((builder.subtract_arrays(zero, values)?, indices))
+        })
+    }
+
+    /// Returns the square root of each element, rounded down. The range of `operand` must be from 0 to below 2^58.
+    pub fn compute_square_root(&mut self, operand: Array) -> Outcome {
+        self.push_operation(Operation::SquareRoot { operand })
     }
 
     /// Returns the elements of `operand` at the secret `indices` along its `axis`. The other axes are broadcast.

@@ -292,6 +292,8 @@ pub enum Operation {
     },
     /// An operation of a program over a counterparty list.
     List(ListOperation),
+    /// The square root of each element of `operand`, rounded down.
+    SquareRoot { operand: Array },
 }
 
 impl Operation {
@@ -317,6 +319,7 @@ impl Operation {
             Self::Select { .. } => "select",
             Self::Divide { .. } => "divide",
             Self::Remainder { .. } => "remainder",
+            Self::SquareRoot { .. } => "square_root",
             Self::MatrixProduct { .. } => "matrix_product",
             Self::Reduce { reduction, .. } => match reduction {
                 Reduction::Sum => "sum",
@@ -374,6 +377,7 @@ impl Operation {
             | Self::RowTopKIndices { operand, .. }
             | Self::OrderStatistics { operand, .. }
             | Self::Remainder { operand, .. }
+            | Self::SquareRoot { operand }
             | Self::Reduce { operand, .. }
             | Self::TopKMask { operand, .. }
             | Self::TopKValues { operand, .. }
@@ -404,6 +408,7 @@ impl Operation {
                 | Self::Select { .. }
                 | Self::Divide { .. }
                 | Self::Remainder { .. }
+                | Self::SquareRoot { .. }
                 | Self::MatrixProduct { .. }
                 | Self::Reduce { .. }
                 | Self::TopKMask { .. }

@@ -3,7 +3,9 @@
 use super::array_type::ArrayType;
 use super::shape::broadcast_shapes;
 use super::typing::check_condition;
-use crate::integer::{Division, MAX_ARRAY_DIVISOR, MAX_DIFFERENCE, MAX_DIVIDEND, MAX_SPAN};
+use crate::integer::{
+    Division, MAX_ARRAY_DIVISOR, MAX_DIFFERENCE, MAX_DIVIDEND, MAX_RADICAND, MAX_SPAN,
+};
 
 const MAX_DIVISOR: i64 = 1 << 59;
 
@@ -86,4 +88,17 @@ pub(super) fn infer_modulo(dividend: &ArrayType, divisor: &ArrayType) -> Result<
         infer_quotient(dividend, divisor, 1, None)?.shape,
         [(low + 1).min(0), (high - 1).max(0)],
     )
+}
+
+pub(super) fn infer_square_root(operand: &ArrayType) -> Result<ArrayType, String> {
+    check_condition(
+        operand.minimum >= 0 && operand.maximum <= MAX_RADICAND,
+        || {
+            format!(
+                "the operand ranges over {:?}, expected 0 to 2^58-1; clamp it with minimum and maximum",
+                operand.get_range()
+            )
+        },
+    )?;
+    ArrayType::new(operand.shape.clone(), operand.get_bounds().map(i128::isqrt))
 }

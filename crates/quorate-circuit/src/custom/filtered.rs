@@ -2,16 +2,19 @@
 //!
 //! The *prefix* computes the operand. The *suffix* is the whole program with the sorted top elements as a
 //! parameter, so it computes again whatever else it needs of the prefix.
+//!
+//! A new epoch keeps the conversion mask, so it must compute the same operand. Every operation is exact within the
+//! ranges of its operands, and the range of each input is proven or tested before the prefix.
 
 use bytes::Bytes;
 use quorate_math::Field;
 
 use super::lowering::{plan_operand, plan_with_top_elements};
 use super::program::Interface;
-use super::{Array, BinaryOperator, Operation, Reduction};
+use super::{Array, Operation};
 use crate::gadgets::count_bits;
 use crate::integer::MAX_RANKED_COUNT;
-use crate::planner::StagePlan;
+use crate::planner::{Planner, StagePlan};
 use crate::report::filter_first::{Dimensions, FilterFirst, Progress, Shape};
 use crate::stage::{Stage, Step};
 use crate::{Builder, CostEstimate, ProgramContext, ProgramError};
@@ -23,7 +26,7 @@ const ELEMENT_VECTOR_BYTES: u64 = 1500;
 const MAX_LENGTH: usize = 500_000;
 
 /// No snapshot is stored before the suffix, and the selection needs room below the limit of stages.
-const MAX_PREFIX_STAGE_COUNT: usize = 8;
+const MAX_PREFIX_STAGE_COUNT: usize = 64;
 const MAX_SUFFIX_STAGE_COUNT: usize = 512;
 
 /// Up to this length, the integer stages take fewer rounds if they sort all elements, or if those have
@@ -40,7 +43,7 @@ pub(crate) struct FilteredPlan {
 
 impl FilteredPlan {
     /// Returns `None` unless all top-k operations that an output depends on have one suitable operand.
-    pub(super) fn new(interface: &Interface) -> Option<Self> {
+    pub(super) fn new(interface: &Interface, create_planner: impl Fn() -> Planner) -> Option<Self> {
         let definition = &interface.definition;
         let outputs = definition.outputs.iter().map(|output| output.array);
         let selections = Vec::from_iter(
@@ -55,13 +58,12 @@ impl FilteredPlan {
         let is_applicable = !is_small
             && length <= MAX_LENGTH
             && count <= MAX_RANKED_COUNT
-            && selections.iter().all(|&(other, _)| other == operand)
-            && list_dependencies(&definition.operations, [operand]).all(is_polynomial);
+            && selections.iter().all(|&(other, _)| other == operand);
         if !is_applicable {
             return None;
         }
-        let prefix = plan_operand(interface, operand).ok()?;
-        let suffix = plan_with_top_elements(interface, operand, count).ok()?;
+        let prefix = plan_operand(interface, create_planner(), operand).ok()?;
+        let suffix = plan_with_top_elements(interface, create_planner(), operand, count).ok()?;
         let dimensions = Dimensions {
             cleared_bits: Default::default(),
             shape: Shape::new(length, count, true)?,
@@ -214,7 +216,7 @@ impl FilteredPlan {
 }
 
 /// Yields the operations of the `arrays`, and those that they depend on.
-fn list_dependencies(
+pub(super) fn list_dependencies(
     operations: &[Operation],
     arrays: impl IntoIterator<Item = Array>,
 ) -> impl Iterator<Item = &Operation> {
@@ -226,41 +228,6 @@ fn list_dependencies(
         }
     }
     (operations.iter().zip(is_read)).filter_map(|(operation, is_read)| is_read.then_some(operation))
-}
-
-/// Returns whether `operation` is a function of its operands even if they leave their ranges. The others
-/// then depend on their random masks, and two epochs could publish two operands under one conversion mask.
-fn is_polynomial(operation: &Operation) -> bool {
-    use BinaryOperator::{Add, Multiply, Subtract};
-    match *operation {
-        Operation::Binary { operator, .. } => matches!(operator, Add | Subtract | Multiply),
-        Operation::Reduce { reduction, .. } => reduction == Reduction::Sum,
-        Operation::Input(_)
-        | Operation::Presence
-        | Operation::Constant { .. }
-        | Operation::Select { .. }
-        | Operation::MatrixProduct { .. }
-        | Operation::Reshape { .. }
-        | Operation::Broadcast { .. }
-        | Operation::Transpose { .. }
-        | Operation::Slice { .. }
-        | Operation::Take { .. }
-        | Operation::SumByIndex { .. }
-        | Operation::Concatenate { .. } => true,
-        Operation::Divide { .. }
-        | Operation::Remainder { .. }
-        | Operation::TopKMask { .. }
-        | Operation::TopKValues { .. }
-        | Operation::TopKIndices { .. }
-        | Operation::Quotient { .. }
-        | Operation::Modulo { .. }
-        | Operation::RowTopKValues { .. }
-        | Operation::RowTopKIndices { .. }
-        | Operation::OrderStatistics { .. }
-        | Operation::TakeAlongAxis { .. }
-        | Operation::List(_)
-        | Operation::Circuit { .. } => false,
-    }
 }
 
 impl Operation {

@@ -39,6 +39,7 @@ mod generator;
 mod limits;
 mod list;
 mod lowering;
+mod plans;
 mod program;
 mod reference;
 mod shape;

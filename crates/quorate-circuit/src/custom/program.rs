@@ -9,11 +9,10 @@ use quorate_math::{Field, MAX_BANK_COUNT};
 use serde::{Deserialize, Serialize, Serializer};
 
 use super::filtered::FilteredPlan;
-use super::lowering::plan_stages;
+use super::plans::{MIN_CONVERTED_COUNT, Plans};
 use super::typing::{TypeTable, check_condition, validate_name};
 use super::unproven_inputs::RangeTests;
 use super::{ArrayType, Definition, Input, Operation, Output, ProgramList};
-use crate::planner::StagePlan;
 use crate::stage::{Release, Stage, Step};
 use crate::{CostEstimate, Phase, ProgramContext, ProgramError};
 
@@ -39,9 +38,7 @@ const MAX_RECIPIENT_COUNT: usize = 128;
 #[serde(try_from = "Definition")]
 pub struct CustomProgram {
     interface: Arc<Interface>,
-    plan: Arc<StagePlan>,
-    /// Replaces `plan`.
-    filtered_plan: Option<Arc<FilteredPlan>>,
+    plans: Plans,
 }
 
 /// What a program computes, with everything that follows from that.
@@ -80,11 +77,18 @@ impl CustomProgram {
             bank_indices,
             ..Interface::new(definition)?
         };
-        let plan = Arc::new(plan_stages(&interface)?);
         Ok(Self {
+            plans: Plans::new(&interface, MIN_CONVERTED_COUNT)?,
             interface: Arc::new(interface),
-            plan,
-            filtered_plan: None,
+        })
+    }
+
+    /// Returns the same program, which with PRSS converts to bits for every operation of at least
+    /// `comparison_count` comparisons. The choice is not serialized, so it serves only tests and measurements.
+    pub fn with_conversions_from(&self, comparison_count: usize) -> Result<Self, ProgramError> {
+        Ok(Self {
+            plans: Plans::new(&self.interface, comparison_count)?,
+            ..self.clone()
         })
     }
 
@@ -123,28 +127,33 @@ impl CustomProgram {
     /// form is the same, so the specification of a job records the choice.
     pub fn to_filtered(&self) -> Option<Self> {
         Some(Self {
-            filtered_plan: Some(Arc::new(FilteredPlan::new(&self.interface)?)),
+            plans: self.plans.to_filtered(&self.interface)?,
             ..self.clone()
         })
     }
 
-    /// Returns the number of stages, each of which ends in a checkpoint. With a filter it can vary, and this
-    /// is the number that is dealt ahead.
+    /// Returns the number of stages with PRSS, each of which ends in a checkpoint. With a filter it can vary.
     pub fn get_stage_count(&self) -> usize {
-        (self.get_filtered_plan()).map_or(self.plan.get_stage_count(), FilteredPlan::count_stages)
+        self.plans.prss.count_stages()
     }
 
-    /// Returns the size of the vectors of all stages.
+    /// Like [`Self::get_stage_count`], with or without dealt randomness. Without PRSS, long comparisons cost more,
+    /// and the program may exceed the limits.
+    pub fn count_stages(&self, is_dealt: bool) -> Result<usize, ProgramError> {
+        Ok(self.plans.get_plan(is_dealt)?.count_stages())
+    }
+
+    /// Returns the size of the vectors of all stages with PRSS.
     pub fn get_vector_bytes(&self) -> u64 {
-        (self.get_filtered_plan())
-            .map_or(self.plan.get_vector_bytes(), FilteredPlan::get_vector_bytes)
+        (self.get_filtered_plan()).map_or(
+            self.plans.prss.stages.get_vector_bytes(),
+            FilteredPlan::get_vector_bytes,
+        )
     }
 
     /// Returns about the memory of the operations and of their plans, without constants and gates.
     pub fn estimate_plan_bytes(&self) -> usize {
-        let plan_count = 1 + usize::from(self.filtered_plan.is_some());
-        (self.get_definition().operations.len() + plan_count * self.plan.get_task_count())
-            * PLANNED_STEP_BYTES
+        (self.get_definition().operations.len() + self.plans.count_tasks()) * PLANNED_STEP_BYTES
     }
 
     /// Returns the zero-based index of the bank with this `name`.
@@ -163,8 +172,17 @@ impl CustomProgram {
         self.interface.iter_outputs(view)
     }
 
+    /// Returns the filter with PRSS. That with dealt randomness differs only in its integer stages.
     pub(crate) fn get_filtered_plan(&self) -> Option<&FilteredPlan> {
-        self.filtered_plan.as_deref()
+        self.plans.prss.filtered.as_deref()
+    }
+
+    fn find_filtered_plan(&self, context: &ProgramContext) -> Option<&FilteredPlan> {
+        self.plans
+            .get_plan(context.is_dealt)
+            .ok()?
+            .filtered
+            .as_deref()
     }
 
     /// Builds the step after the stages whose outputs are `revealed`.
@@ -174,32 +192,35 @@ impl CustomProgram {
         revealed: &[Bytes],
     ) -> Result<Step, ProgramError> {
         self.validate_context(context)?;
-        if let (Some(plan), Phase::Preparation) = (&self.filtered_plan, context.phase) {
+        let plan = self.plans.get_plan(context.is_dealt)?;
+        if let (Some(plan), Phase::Preparation) = (&plan.filtered, context.phase) {
             return plan.build_step(context, revealed);
         }
         let tests = RangeTests::new(self, context);
         let Some(revealed) = tests.skip_outputs(revealed) else {
             let step = tests.build_step(self, revealed);
-            return match &self.filtered_plan {
+            return match &plan.filtered {
                 Some(plan) => plan.retain_preparation(context, step),
                 None => Ok(step),
             };
         };
-        match &self.filtered_plan {
+        match &plan.filtered {
             Some(plan) => plan.build_step(context, revealed),
-            None => Ok(self.plan.build_step(context, revealed.len())),
+            None => Ok(plan.stages.build_step(context, revealed.len())),
         }
     }
 
-    /// Builds the step after the last stage. It depends neither on the banks nor on revealed values.
-    pub fn build_release(&self) -> Release {
-        let suffix = self.filtered_plan.as_ref().map(|plan| &plan.suffix);
-        (suffix.unwrap_or(&self.plan)).build_release(&ProgramContext::with_banks(0, []))
+    /// Builds the step after the last stage of the plan without conversions, whose variables are numbered as in releases
+    /// up to 0.3.0. It depends neither on the banks nor on revealed values.
+    pub fn build_unconverted_release(&self) -> Option<Release> {
+        let plan = self.plans.dealt.as_ref().ok()?;
+        let stages = (plan.filtered.as_ref()).map_or(&*plan.stages, |filtered| &filtered.suffix);
+        Some(stages.build_release(&ProgramContext::with_banks(0, [])))
     }
 
     /// See [`crate::Program::needs_dealers`].
     pub(crate) fn needs_dealers(&self, context: &ProgramContext, revealed: &[Bytes]) -> bool {
-        self.get_filtered_plan().is_some_and(|plan| {
+        self.find_filtered_plan(context).is_some_and(|plan| {
             (RangeTests::new(self, context).skip_outputs(revealed))
                 .is_none_or(|revealed| plan.needs_dealers(context, revealed))
         })
@@ -212,7 +233,10 @@ impl CustomProgram {
         revealed: &[Bytes],
     ) -> Option<Vec<Stage>> {
         let revealed = RangeTests::new(self, context).skip_outputs(revealed)?;
-        (self.get_filtered_plan()?.predict_stages(context, revealed)).ok()
+        (self
+            .find_filtered_plan(context)?
+            .predict_stages(context, revealed))
+        .ok()
     }
 
     pub(crate) fn estimate_cost(
@@ -220,9 +244,10 @@ impl CustomProgram {
         context: &ProgramContext,
     ) -> Result<CostEstimate, ProgramError> {
         self.validate_context(context)?;
-        match &self.filtered_plan {
+        let plan = self.plans.get_plan(context.is_dealt)?;
+        match &plan.filtered {
             Some(plan) => plan.estimate_cost(context),
-            None => Ok(self.plan.compute_cost(context)),
+            None => Ok(plan.stages.compute_cost(context)),
         }
     }
 

@@ -103,6 +103,9 @@ impl Evaluator<'_> {
             Operation::Divide { operand, divisor } => {
                 build_array(shape, |index| read(operand, index).div_euclid(divisor))
             }
+            Operation::SquareRoot { operand } => {
+                build_array(shape, |index| read(operand, index).isqrt())
+            }
             Operation::Remainder { operand, divisor } => {
                 build_array(shape, |index| read(operand, index).rem_euclid(divisor))
             }

@@ -1,7 +1,7 @@
 //! Infers the shape and the range of each array, and refuses an operation that could overflow.
 
 use super::array_type::{ArrayType, Bounds};
-use super::division_typing::{infer_division, infer_modulo, infer_quotient};
+use super::division_typing::{infer_division, infer_modulo, infer_quotient, infer_square_root};
 use super::shape::{
     MatrixProductShape, broadcast_shapes, count_elements, validate_shape, validate_size,
 };
@@ -90,6 +90,7 @@ impl TypeTable {
             Operation::Divide { operand, divisor } => {
                 infer_division(self.get_type(operand)?, divisor)
             }
+            Operation::SquareRoot { operand } => infer_square_root(self.get_type(operand)?),
             Operation::Remainder { operand, divisor } => {
                 let operand = self.get_type(operand)?;
                 let quotient = infer_division(operand, divisor)?;
@@ -145,7 +146,7 @@ impl TypeTable {
             | Operation::RowTopKIndices { operand, count } => {
                 let operand = self.get_type(operand)?;
                 let (batch, length) = operand.split_last_axis()?;
-                validate_top_k(&operand.with_shape(vec![length])?, count, MAX_RANKED_COUNT)?;
+                validate_top_k(&operand.with_shape(vec![length])?, count, length)?;
                 let bounds = match operation {
                     Operation::RowTopKValues { .. } => operand.get_bounds(),
                     _ => [0, length as i128 - 1],

@@ -23,6 +23,10 @@ impl Planner {
     /// `-max_magnitude - 1` to `max_magnitude`, which must not exceed [`MAX_DIFFERENCE`].
     pub fn test_non_negative(&mut self, value: Vector, max_magnitude: u64) -> Vector {
         let bit_count = count_bits(max_magnitude);
+        if self.should_convert(value.length) {
+            let planes = self.convert_to_planes(value, 1 << bit_count, bit_count + 1);
+            return self.convert_bits(planes[bit_count]);
+        }
         self.shift_right(value, 1 << bit_count, bit_count)
     }
 
@@ -35,6 +39,11 @@ impl Planner {
     /// Returns whether each element of `value`, up to `max_magnitude` in absolute value, is zero.
     pub fn test_zero(&mut self, value: Vector, max_magnitude: u64) -> Vector {
         let bit_count = count_bits(max_magnitude);
+        if self.should_convert(value.length) {
+            let planes = self.convert_to_planes(value, 1 << bit_count, bit_count + 1);
+            let is_zero = self.test_zero_planes(&planes[..bit_count]);
+            return self.convert_bits(is_zero);
+        }
         self.map_masked(
             value,
             0,
@@ -64,6 +73,10 @@ impl Planner {
     /// to `maximum`, which must not exceed [`MAX_SPAN`].
     pub fn decompose_bits(&mut self, value: Vector, offset: i64, maximum: u64) -> Vec<Vector> {
         let bit_count = count_bits(maximum);
+        if self.should_convert(value.length) {
+            let planes = self.convert_to_planes(value, offset, bit_count);
+            return self.convert_each_plane(&planes);
+        }
         let cost = TaskCost::new(
             MaskedIntegers::count_decomposition_layers(bit_count),
             MASK_BIT_COUNT + 2 * bit_count,
@@ -85,6 +98,10 @@ impl Planner {
         let least_quotient = minimum.div_euclid(divisor);
         let offset = -least_quotient * divisor;
         let (mut bound, modulus) = ((maximum + offset).unsigned_abs(), divisor.unsigned_abs());
+        if modulus > 1 && self.should_convert(value.length) {
+            let quotient = self.divide_in_binary(value, offset, bound, modulus);
+            return self.combine_vectors(&[(1, quotient)], least_quotient);
+        }
         if modulus.is_power_of_two() {
             let quotient = self.shift_right(value, offset, modulus.ilog2() as usize);
             return self.combine_vectors(&[(1, quotient)], least_quotient);
@@ -101,6 +118,26 @@ impl Planner {
         let excess = self.combine_vectors(&[(1, remainder)], -divisor);
         quotients.push((1, self.test_non_negative(excess, modulus - 1)));
         self.combine_vectors(&quotients, least_quotient)
+    }
+
+    /// Returns `floor((value + offset) / divisor)`. That sum must be from 0 to `bound`.
+    fn divide_in_binary(&mut self, value: Vector, offset: i64, bound: u64, divisor: u64) -> Vector {
+        if bound < divisor {
+            return self.create_constant(0, value.length);
+        }
+        let planes = self.convert_to_planes(value, offset, count_bits(bound));
+        if !divisor.is_power_of_two() {
+            let quotient = self.divide_planes_by_constant(&planes, divisor, bound / divisor);
+            return self.convert_from_planes(&quotient, false);
+        }
+        // Each plane that is converted back takes an opened integer.
+        let (low, high) = planes.split_at(divisor.ilog2() as usize);
+        if high.len() <= low.len() {
+            return self.convert_from_planes(high, false);
+        }
+        let remainder = self.convert_from_planes(low, false);
+        let multiple = self.combine_vectors(&[(1, value), (-1, remainder)], offset);
+        self.combine_vectors(&[(1 << (MASK_BIT_COUNT - low.len()), multiple)], 0)
     }
 
     /// Multiplies the leading bits of `value`, which is from 0 to `bound`, by those of the
@@ -141,30 +178,17 @@ impl Planner {
         cost: TaskCost,
         function: impl Fn(&mut Builder, MaskedIntegers) -> Vec<NodeId> + Copy + Send + Sync + 'static,
     ) -> Vec<Vector> {
-        let chunk_length = value
-            .length
-            .div_ceil(value.length.div_ceil(MAX_CHUNK_LENGTH));
-        let mut results = vec![Vec::new(); result_count];
-        for start in (0..value.length).step_by(chunk_length) {
-            let chunk = self.slice_vector(value, start..value.length.min(start + chunk_length));
-            let parts = self.add_task(
-                &[chunk],
-                &vec![chunk.length; result_count],
-                cost,
-                move |builder, nodes| {
-                    let value = combine_values(builder, &[(1, nodes[0])], offset);
-                    let masked = MaskedIntegers::open_value(builder, value);
-                    function(builder, masked)
-                },
-            );
-            for (result, part) in results.iter_mut().zip(parts) {
-                result.push(part);
-            }
-        }
-        results
-            .iter()
-            .map(|parts| self.concatenate_vectors(parts))
-            .collect()
+        self.map_chunks(
+            &[value],
+            MAX_CHUNK_LENGTH,
+            result_count,
+            cost,
+            move |builder, nodes| {
+                let value = combine_values(builder, &[(1, nodes[0])], offset);
+                let masked = MaskedIntegers::open_value(builder, value);
+                function(builder, masked)
+            },
+        )
     }
 }
 

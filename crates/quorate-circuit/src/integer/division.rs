@@ -27,6 +27,11 @@ pub(crate) const MAX_ARRAY_DIVISOR: u64 = (1 << 58) - 1;
 const MAX_STEP_COMPARISON_COUNT: usize = 4096;
 const MAX_STEP_BIT_COUNT: usize = 6;
 
+/// Returns the bits that one step of long division finds for each of `length` elements.
+pub(super) fn choose_step_bit_count(length: usize) -> usize {
+    ((MAX_STEP_COMPARISON_COUNT / length + 1).ilog2() as usize).clamp(1, MAX_STEP_BIT_COUNT)
+}
+
 /// The public parameters of `floor(dividend * factor / divisor)`.
 #[derive(Clone, Copy)]
 pub(crate) struct Division {
@@ -226,9 +231,9 @@ impl Planner {
     /// Divides the scaled factor by `magnitude`, from the most significant possible bit on.
     fn compute_reciprocal(&mut self, magnitude: Vector, division: Division) -> [Vector; 3] {
         let [minimum, maximum] = division.get_magnitude_range();
-        let step_bit_count = ((MAX_STEP_COMPARISON_COUNT / magnitude.length + 1).ilog2() as usize)
+        let step_bit_count = choose_step_bit_count(magnitude.length)
             .min(count_bits(MAX_DIFFERENCE) - count_bits(maximum as u64))
-            .clamp(1, MAX_STEP_BIT_COUNT);
+            .max(1);
         let dividend = division.get_scaled_factor();
         let mut shift = crate::gadgets::count_bits(dividend / minimum as u128);
         let mut remainder = self.create_constant((dividend >> shift) as i64, magnitude.length);

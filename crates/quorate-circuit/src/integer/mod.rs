@@ -1,15 +1,20 @@
-//! Circuits over the integers modulo 2^61-1: comparison, division and the selection of the
-//! largest elements. They open only masked values. `docs/programs.md` describes the algorithms.
+//! Circuits over the integers modulo 2^61-1: comparison, division and the selection of the largest elements.
+//! With PRSS, long vectors are converted to bit `planes` for them. They open only masked values.
+//! `docs/programs.md` describes the algorithms.
 
 mod arithmetic;
 mod counting;
 mod division;
+mod long_division;
 mod masking;
+mod merge_network;
+mod planes;
 mod radix_select;
 mod range_test;
 mod ranking;
 mod row_order;
 mod search;
+mod square_root;
 
 use quorate_math::{MatrixShape, PRIME_MODULUS};
 
@@ -19,9 +24,11 @@ use crate::stage::{NodeId, Term};
 
 pub(crate) use arithmetic::{MAX_DIFFERENCE, MAX_SPAN};
 pub(crate) use division::{Division, MAX_ARRAY_DIVISOR, MAX_DIVIDEND};
+pub(crate) use planes::{PlaneFormat, Planes};
 pub(crate) use range_test::test_outside_range;
 pub(crate) use ranking::MAX_RANKED_COUNT;
 pub(crate) use row_order::Rows;
+pub(crate) use square_root::MAX_RADICAND;
 
 /// The largest absolute value of an integer. The field has one element for each such integer.
 pub const MAX_MAGNITUDE: i64 = (1 << 60) - 1;

@@ -47,9 +47,10 @@ pub(super) fn mark_compact_values(graph: &mut Graph, stage: &Stage, usages: &[Us
             .iter_operands()
             .all(|id| is_in_subfield[id.0 as usize]);
         let is_member = match &value.kind {
-            Kind::Secret(Secret::Input { .. } | Secret::SubsetRandomness(..)) | Kind::Unpack(_) => {
-                true
-            }
+            Kind::Secret(
+                Secret::Input { .. } | Secret::SubsetRandomness(..) | Secret::MaskSummand(_),
+            )
+            | Kind::Unpack(_) => true,
             Kind::Secret(Secret::Mask(id)) => {
                 stage.openings[id.0 as usize].encoding != Encoding::Elements
             }

@@ -9,7 +9,7 @@ use quorate_math::{add_packed_bits, add_packed_nibbles, pack_nibbles, split_bit_
 use super::buffer::{Buffer, BufferPool, Scratch};
 use super::factors::absorb_tile;
 use super::graph::Kind;
-use super::pass::Pass;
+use super::pass::{Pass, Role};
 use super::reader::Reader;
 use super::schedule::{Instruction, Schedule};
 use super::stream::Stream;
@@ -95,7 +95,7 @@ impl Executor {
                     (&Kind::PublicVariable(id), _)
                         if let Some(opened) = source.get_variable(id) =>
                     {
-                        opened.write_elements(0, &mut buffer);
+                        opened.write_in_field(graph.field, &mut buffer);
                     }
                     (&Kind::PackedVariable(id), _)
                         if let Some(opened) = source.get_variable(id) =>
@@ -229,13 +229,18 @@ fn evaluate_pass(
     checker: &mut impl Backend,
 ) {
     let field = reader.graph.field;
+    wire = wire.filter(|_| pass.role != Role::SummandCheck);
     let is_packing_allowed = wire.as_ref().is_none_or(|wire| wire.is_packed);
     for (reader, range) in reader.split_sum(pass.length, pass.iter_terms(), is_packing_allowed) {
         let mut sum = reader.take_tile(range.len());
         reader.write_sum(&pass.linear_terms, range.start, &mut sum);
         let mut recomputed = None;
-        if !pass.linear_terms.is_empty() {
-            let term = CheckTerm::Linear(pass.subject);
+        let term = match pass.role {
+            Role::SharesAndCheck => Some(CheckTerm::Linear(pass.subject)),
+            Role::SummandShares => None,
+            Role::SummandCheck => Some(CheckTerm::Product(pass.subject)),
+        };
+        if let Some(term) = term.filter(|_| !pass.linear_terms.is_empty()) {
             absorb_tile(checker, term, range.start, &sum, reader.is_packed);
         }
         for (index, &term) in pass.secret_products.iter().enumerate() {

@@ -297,6 +297,8 @@ impl Graph {
             Operation::Variable { id, is_bits } => Kind::Secret(Secret::Variable { id, is_bits }),
             Operation::Permutation(subset) => Kind::Secret(Secret::Permutation(subset)),
             Operation::PublicVariable(id) => Kind::PublicVariable(id),
+            Operation::PublicBits(id) if self.field == Field::Prime => Kind::PublicVariable(id),
+            Operation::MaskSummand(summand) => Kind::Secret(Secret::MaskSummand(summand)),
             Operation::PublicBits(id) => {
                 Kind::Unpack(self.push_value(node.length.div_ceil(8), Kind::PackedVariable(id)))
             }

@@ -16,6 +16,7 @@ mod gather;
 mod graph;
 mod index_list;
 mod keyed_sums;
+mod mask_summand;
 mod packed_reader;
 mod pass;
 mod placement;

@@ -1,21 +1,31 @@
 //! Splits openings and zero assertions into passes: sums that are evaluated tile by tile.
 
-use super::Subject;
 use super::gather::StridedView;
 use super::graph::{Graph, Kind, iter_term_operands};
+use super::{Secret, Subject};
 use crate::stage::{Encoding, Masking, NodeId, Opening, OpeningId, Stage, Term};
 
 /// Some of the summands of an opening or an assertion.
 pub(super) struct Pass {
     pub subject: Subject,
     pub timing: Timing,
+    pub role: Role,
     pub length: usize,
-    /// Terms of degree t at most.
+    /// Terms of degree t at most, or a summand of a mask.
     pub linear_terms: Vec<Term>,
     /// Products of two sharings.
     pub secret_products: Vec<Term>,
     /// The number of operands of the secret products of earlier passes.
     pub first_operand_index: usize,
+}
+
+/// Where the linear terms of a pass go. No degree check covers a [`Secret::MaskSummand`], so the check
+/// has a copy of its own.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Role {
+    SharesAndCheck,
+    SummandShares,
+    SummandCheck,
 }
 
 /// When a pass can run.
@@ -42,6 +52,7 @@ impl Pass {
         Self {
             subject,
             timing: Timing::CheckOnly,
+            role: Role::SharesAndCheck,
             length: graph.get_value(value).length,
             linear_terms: vec![Term::Scaled(1, value)],
             secret_products: Vec::new(),
@@ -79,6 +90,24 @@ fn split_opening(graph: &mut Graph, id: OpeningId, opening: &Opening, passes: &m
         (mask, opened) = (graph.push_value(opening.length, Kind::Pack(mask)), wire);
     }
     let mut terms = graph.resolve_terms(&opening.terms);
+    terms.retain(|&term| {
+        let Term::Scaled(scalar, value) = term else {
+            return true;
+        };
+        let Kind::Secret(secret @ Secret::MaskSummand(_)) = graph.get_value(value).kind else {
+            return true;
+        };
+        passes.extend([Role::SummandShares, Role::SummandCheck].map(|role| {
+            let copy = graph.push_value(opening.length, Kind::Secret(secret));
+            Pass {
+                timing: Timing::Early(opening.round),
+                role,
+                linear_terms: vec![Term::Scaled(scalar, copy)],
+                ..Pass::new_assertion(graph, Subject::Opening(id), copy)
+            }
+        }));
+        false
+    });
     let minus_one = graph.field.negate_element(1);
     terms.extend((opening.masking == Masking::Fresh).then_some(Term::Scaled(1, mask)));
     let (critical_terms, early_terms): (Vec<_>, Vec<_>) = terms
@@ -99,6 +128,7 @@ fn split_opening(graph: &mut Graph, id: OpeningId, opening: &Opening, passes: &m
         passes.push(Pass {
             subject: Subject::Opening(id),
             timing,
+            role: Role::SharesAndCheck,
             length: opening.length,
             linear_terms,
             secret_products,

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{Defect, StageError};
 use crate::InputKind;
-use crate::stage::{InputId, Node, OpeningId, Operation, RandomVector, VariableId};
+use crate::stage::{InputId, MaskSummand, Node, OpeningId, Operation, RandomVector, VariableId};
 
 /// A secret vector that the machine does not compute itself.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -29,6 +29,8 @@ pub enum Secret {
     Permutation(Subset),
     /// An [`Operation::SubsetRandomness`].
     SubsetRandomness(Subset, RandomVector),
+    /// An [`Operation::MaskSummand`]. It is written twice: for the shares, and for their check.
+    MaskSummand(MaskSummand),
     /// An [`Operation::PreparedMask`].
     PreparedMask {
         /// Distinguishes the masks of one preparation.
@@ -117,6 +119,16 @@ impl WireVector {
         }
     }
 
+    /// Like [`Self::write_elements`] from the start, in `field`. Bits are elements of either field.
+    pub(super) fn write_in_field(&self, field: Field, output: &mut [u8]) {
+        if field == self.field {
+            return self.write_elements(0, output);
+        }
+        for (index, element) in output.as_chunks_mut().0.iter_mut().enumerate() {
+            *element = u64::from(self.data[index / 8] >> (index % 8) & 1).to_le_bytes();
+        }
+    }
+
     /// Returns whether this is a vector over `field` whose data holds `length` elements.
     fn is_valid_in(&self, field: Field) -> bool {
         let capacity = match (self.is_packed, field) {
@@ -145,11 +157,11 @@ pub(super) fn validate_secrets(
     source: &impl SecretSource,
 ) -> Result<(), StageError> {
     for (index, node) in nodes.iter().enumerate() {
-        let requires_bits = field == Field::Binary
-            && matches!(
-                node.operation,
-                Operation::Variable { is_bits: true, .. } | Operation::PublicBits(_)
-            );
+        let requires_bits = match node.operation {
+            Operation::Variable { is_bits, .. } => is_bits && field == Field::Binary,
+            Operation::PublicBits(_) => true,
+            _ => false,
+        };
         let (vector, allowed_lengths, defect) = match node.operation {
             Operation::Input { source: id, offset } => (
                 source.get_input(id),
@@ -166,10 +178,16 @@ pub(super) fn validate_secrets(
                 node.length..=node.length,
                 Defect::MissingVariable(id.0),
             ),
+            Operation::MaskSummand(summand) => (
+                source.get_variable(summand.variable),
+                summand.element_count..=summand.element_count,
+                Defect::MissingVariable(summand.variable.0),
+            ),
             _ => continue,
         };
         let field = match node.operation {
-            Operation::PublicBitPlane { .. } => Field::Prime,
+            Operation::PublicBitPlane { .. } | Operation::MaskSummand(_) => Field::Prime,
+            Operation::PublicBits(_) => Field::Binary,
             _ => field,
         };
         if !vector.is_some_and(|vector| {

@@ -126,6 +126,7 @@ impl Release {
                     | Operation::Permutation(_)
                     | Operation::SubsetRandomness(..)
                     | Operation::PreparedMask { .. }
+                    | Operation::MaskSummand(_)
             )
         };
         if let Some(index) = self.nodes.iter().position(is_input) {
@@ -201,9 +202,14 @@ impl<'a> Validator<'a> {
             | Operation::Variable { .. }
             | Operation::Permutation(_)
             | Operation::PreparedMask { .. } => facts.degree = 1,
-            Operation::PublicVariable(_) => {}
-            Operation::PublicBits(_) if self.field == Field::Binary => {}
-            Operation::PublicBits(_) => return Err(Defect::UndefinedVector),
+            Operation::PublicVariable(_) | Operation::PublicBits(_) => {}
+            Operation::MaskSummand(summand) => {
+                if self.field != Field::Binary || summand.group_index >= summand.group_count {
+                    return Err(Defect::UndefinedVector);
+                }
+                require_length(node.length, summand.get_length())?;
+                facts.degree = 2;
+            }
             Operation::Unpack(source) => {
                 let source = self.get_public_bytes(*source)?;
                 require_length(node.length, source.length.saturating_mul(8))?;
@@ -379,6 +385,9 @@ impl<'a> Validator<'a> {
             return Err(Defect::Encoding(opening.encoding));
         }
         let sum = self.validate_sum(&opening.terms, opening.length)?;
+        if sum.degree > 2 {
+            return Err(Defect::SecretProduct);
+        }
         if sum.ready_round > opening.round {
             return Err(Defect::RoundDependency(sum.ready_round - 1));
         }

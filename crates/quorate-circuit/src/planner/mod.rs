@@ -4,14 +4,17 @@
 //! groups them into stages of bounded depth and size, and the vectors that cross a stage boundary
 //! become checkpoint variables. A task is a closure over a [`Builder`], so that planning costs
 //! nothing per element and only the requested stage is ever built.
+//!
+//! A stage has one field. A plan with `conversion`s alternates between stages of both.
 
+mod conversion;
 mod footprint;
 mod operations;
 mod schedule;
 
 use quorate_math::Field;
 
-use crate::stage::NodeId;
+use crate::stage::{NodeId, VariableId};
 use crate::{Builder, ProgramContext};
 
 pub(crate) use schedule::StagePlan;
@@ -29,6 +32,34 @@ pub(crate) struct Vector {
     pub length: usize,
     /// Whether the vector is known to be public. It only improves the cost estimates.
     is_public: bool,
+    field: Field,
+    storage: Storage,
+}
+
+/// How a checkpoint keeps a vector.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Storage {
+    /// Under the fresh mask of an opening of its own.
+    Masked,
+    /// As the result of [`Builder::publish_masked`] of bits.
+    Published,
+    /// As the opening of [`Builder::sample_bits`].
+    Sampled,
+}
+
+impl Vector {
+    /// Returns the variable that holds the vector if it is stored. No other vector has it.
+    pub fn get_variable(self) -> VariableId {
+        VariableId(self.index as u32)
+    }
+
+    fn get_size_bytes(self) -> u64 {
+        get_size_bytes(self.field, self.length)
+    }
+}
+
+fn get_size_bytes(field: Field, length: usize) -> u64 {
+    (length * field.get_element_size_bytes()) as u64 + VECTOR_OVERHEAD_BYTES
 }
 
 /// An estimate of what a task adds to a stage. It affects only the boundaries and the limits.
@@ -63,6 +94,10 @@ struct Task {
     is_view: bool,
     /// Whether the task is a view that a release cannot build, as it depends on a source.
     reads_source: bool,
+    /// Whether the task is a view of its operands one after another.
+    is_concatenation: bool,
+    /// The number of changes of the field that precede it.
+    phase: usize,
     layer_count: usize,
     /// The total size of its operands, intermediate vectors and results.
     size_bytes: u64,
@@ -73,7 +108,12 @@ struct Task {
 
 /// Records the tasks of a circuit, in topological order.
 pub(crate) struct Planner {
+    /// The field of the sources and of the result.
     field: Field,
+    /// See [`Self::should_convert`].
+    min_converted_count: Option<usize>,
+    /// The largest argument of [`Self::should_convert`].
+    max_comparison_count: usize,
     tasks: Vec<Task>,
     /// Per vector, the index of its task.
     producers: Vec<usize>,
@@ -85,6 +125,8 @@ impl Planner {
     pub fn new(field: Field) -> Self {
         Self {
             field,
+            min_converted_count: None,
+            max_comparison_count: 0,
             tasks: Vec::new(),
             producers: Vec::new(),
             total_size_bytes: 0,
@@ -113,7 +155,17 @@ impl Planner {
         is_public: bool,
         recipe: impl Fn(&mut Builder, &ProgramContext) -> NodeId + Send + Sync + 'static,
     ) -> Vector {
-        let result = self.push_vector(length, is_public);
+        self.add_source_in(self.field, length, is_public, recipe)
+    }
+
+    fn add_source_in(
+        &mut self,
+        field: Field,
+        length: usize,
+        is_public: bool,
+        recipe: impl Fn(&mut Builder, &ProgramContext) -> NodeId + Send + Sync + 'static,
+    ) -> Vector {
+        let result = self.push_vector(field, Storage::Masked, length, is_public);
         self.push_view(
             &[],
             result,
@@ -141,14 +193,15 @@ impl Planner {
         )[0]
     }
 
-    /// Adds a rearrangement of `operands`, which each stage that needs it builds with `recipe`.
+    /// Adds a local function of `operands`, in the field of the first one, which each stage that needs it builds with `recipe`.
     pub fn add_view(
         &mut self,
         operands: &[Vector],
         length: usize,
         recipe: impl Fn(&mut Builder, &[NodeId]) -> NodeId + Send + Sync + 'static,
     ) -> Vector {
-        let result = self.push_vector(length, operands.iter().all(|operand| operand.is_public));
+        let is_public = operands.iter().all(|operand| operand.is_public);
+        let result = self.push_vector(operands[0].field, Storage::Masked, length, is_public);
         self.push_view(
             operands,
             result,
@@ -156,7 +209,7 @@ impl Planner {
         )
     }
 
-    /// Adds a computation with one result per entry of `lengths`.
+    /// Adds a computation in the field of the first operand, with one result per entry of `lengths`.
     pub fn add_task(
         &mut self,
         operands: &[Vector],
@@ -164,45 +217,121 @@ impl Planner {
         cost: TaskCost,
         recipe: impl Fn(&mut Builder, &[NodeId]) -> Vec<NodeId> + Send + Sync + 'static,
     ) -> Vec<Vector> {
+        let recipe = Box::new(move |builder: &mut _, nodes: &_, _: &_| recipe(builder, nodes));
+        self.push_computation(
+            (operands[0].field, Storage::Masked),
+            operands,
+            lengths,
+            cost,
+            recipe,
+        )
+    }
+
+    /// Applies the element-wise `recipe` in one task per chunk of up to `max_length` elements.
+    pub fn map_chunks(
+        &mut self,
+        operands: &[Vector],
+        max_length: usize,
+        result_count: usize,
+        cost: TaskCost,
+        recipe: impl Fn(&mut Builder, &[NodeId]) -> Vec<NodeId> + Clone + Send + Sync + 'static,
+    ) -> Vec<Vector> {
+        self.join_chunks(operands, max_length, |planner, chunks| {
+            planner.add_task(
+                chunks,
+                &vec![chunks[0].length; result_count],
+                cost,
+                recipe.clone(),
+            )
+        })
+    }
+
+    /// Divides `operands`, which have one length, into chunks of up to `max_length` elements. Returns the
+    /// concatenations of the results of `map_chunk`.
+    pub fn join_chunks(
+        &mut self,
+        operands: &[Vector],
+        max_length: usize,
+        mut map_chunk: impl FnMut(&mut Self, &[Vector]) -> Vec<Vector>,
+    ) -> Vec<Vector> {
+        let length = operands[0].length;
+        let chunk_length = length.div_ceil(length.div_ceil(max_length));
+        let results = Vec::from_iter((0..length).step_by(chunk_length).map(|start| {
+            let range = start..length.min(start + chunk_length);
+            let chunks = Vec::from_iter(
+                operands
+                    .iter()
+                    .map(|&operand| self.slice_vector(operand, range.clone())),
+            );
+            map_chunk(self, &chunks)
+        }));
+        self.concatenate_columns(&results)
+    }
+
+    fn push_computation(
+        &mut self,
+        (field, storage): (Field, Storage),
+        operands: &[Vector],
+        lengths: &[usize],
+        cost: TaskCost,
+        recipe: Box<Recipe>,
+    ) -> Vec<Vector> {
         let results: Vec<_> = lengths
             .iter()
-            .map(|&length| self.push_vector(length, false))
+            .map(|&length| self.push_vector(field, storage, length, false))
             .collect();
-        let vectors = operands.iter().chain(&results);
-        let size_bytes = vectors
-            .map(|vector| self.get_size_bytes(vector.length))
-            .sum::<u64>()
-            + cost.intermediate_count as u64 * self.get_size_bytes(operands[0].length);
+        let vectors = || operands.iter().chain(&results);
+        let first_length = vectors().next().map_or(0, |vector| vector.length);
+        let size_bytes = vectors().map(|vector| vector.get_size_bytes()).sum::<u64>()
+            + cost.intermediate_count as u64 * get_size_bytes(field, first_length);
         let node_count =
             operands.len() + results.len() + cost.intermediate_count + cost.slice_count;
         self.multiplication_count += cost.multiplication_count;
+        let phase = self.find_phase(operands);
         self.push_task(Task {
             operands: operands.to_vec(),
             results: results.clone(),
             is_view: false,
             reads_source: false,
+            is_concatenation: false,
+            phase: phase + usize::from(phase.is_multiple_of(2) != (field == self.field)),
             layer_count: cost.layer_count,
             size_bytes,
             description_bytes: node_count as u64 * NODE_BYTES,
-            recipe: Box::new(move |builder, nodes, _| recipe(builder, nodes)),
+            recipe,
         });
         results
     }
 
-    fn get_size_bytes(&self, length: usize) -> u64 {
-        (length * self.field.get_element_size_bytes()) as u64 + VECTOR_OVERHEAD_BYTES
+    fn find_phase(&self, operands: &[Vector]) -> usize {
+        let phases = operands
+            .iter()
+            .map(|&operand| self.get_producer(operand).phase);
+        phases.max().unwrap_or(0)
+    }
+
+    fn get_producer_mut(&mut self, vector: Vector) -> &mut Task {
+        &mut self.tasks[self.producers[vector.index]]
     }
 
     fn get_producer(&self, vector: Vector) -> &Task {
         &self.tasks[self.producers[vector.index]]
     }
 
-    fn push_vector(&mut self, length: usize, is_public: bool) -> Vector {
+    fn push_vector(
+        &mut self,
+        field: Field,
+        storage: Storage,
+        length: usize,
+        is_public: bool,
+    ) -> Vector {
         self.producers.push(self.tasks.len());
         Vector {
             index: self.producers.len() - 1,
             length,
             is_public,
+            field,
+            storage,
         }
     }
 
@@ -213,8 +342,10 @@ impl Planner {
             results: vec![result],
             is_view: true,
             reads_source: operands.is_empty() || operands.iter().any(reads_source),
+            is_concatenation: false,
+            phase: self.find_phase(operands),
             layer_count: 0,
-            size_bytes: self.get_size_bytes(result.length),
+            size_bytes: result.get_size_bytes(),
             description_bytes: operands.len().max(1) as u64 * NODE_BYTES,
             recipe,
         });

@@ -19,6 +19,13 @@ impl Planner {
         })
     }
 
+    /// Like [`Self::create_constant`], in the field of `other`.
+    pub fn create_constant_like(&mut self, other: Vector, value: i64, length: usize) -> Vector {
+        self.add_source_in(other.field, length, true, move |builder, _| {
+            builder.create_constant(encode_integer(value), length)
+        })
+    }
+
     /// Returns a public row-major matrix of integers, with `get_entry(row, column)` in each entry.
     pub fn create_matrix(
         &mut self,
@@ -60,13 +67,30 @@ impl Planner {
         let view = self.add_view(&[source], length, move |builder, nodes| {
             builder.gather_list(nodes[0], list_indices().map(|index| index as u32).collect())
         });
-        self.tasks[self.producers[view.index]].description_bytes +=
-            (length * size_of::<u32>()) as u64;
+        self.get_producer_mut(view).description_bytes += (length * size_of::<u32>()) as u64;
         view
     }
 
+    /// In a plan with conversions, the slice of a concatenation reads only the parts that it covers. The other plans
+    /// must keep the numbers of their variables.
     pub fn slice_vector(&mut self, source: Vector, range: Range<usize>) -> Vector {
-        self.gather_strided(source, range.start, &[(range.len(), 1)])
+        let producer = self.get_producer(source);
+        if !producer.is_concatenation
+            || self.min_converted_count.is_none()
+            || [0, source.length].contains(&range.len())
+        {
+            return self.gather_strided(source, range.start, &[(range.len(), 1)]);
+        }
+        let (mut slices, mut offset) = (Vec::new(), 0);
+        for part in producer.operands.clone() {
+            let [start, end] =
+                [range.start, range.end].map(|index| index.saturating_sub(offset).min(part.length));
+            if start < end {
+                slices.push(self.gather_strided(part, start, &[(end - start, 1)]));
+            }
+            offset += part.length;
+        }
+        self.concatenate_vectors(&slices)
     }
 
     /// Returns the transpose of the row-major `matrix`, which has `row_count` rows.
@@ -80,7 +104,17 @@ impl Planner {
             return *part;
         }
         let length = parts.iter().map(|part| part.length).sum();
-        self.add_view(parts, length, Builder::concatenate_values)
+        let view = self.add_view(parts, length, Builder::concatenate_values);
+        self.get_producer_mut(view).is_concatenation = true;
+        view
+    }
+
+    /// Returns the concatenation of the first vector of each of the `rows`, that of the second ones, and so on.
+    pub fn concatenate_columns(&mut self, rows: &[Vec<Vector>]) -> Vec<Vector> {
+        let concatenate_column = |column: usize| {
+            self.concatenate_vectors(&Vec::from_iter(rows.iter().map(|row| row[column])))
+        };
+        (0..rows[0].len()).map(concatenate_column).collect()
     }
 
     /// Returns `source` followed by zeros, with `length` elements in all.
@@ -182,7 +216,7 @@ impl Planner {
         let sums = self.add_computation(&[source], length, cost, move |builder, nodes| {
             build_map().map_values(builder, nodes[0])
         });
-        self.tasks[self.producers[sums.index]].description_bytes +=
+        self.get_producer_mut(sums).description_bytes +=
             ((source.length + length) * size_of::<u32>()) as u64;
         sums
     }

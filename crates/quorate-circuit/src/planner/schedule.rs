@@ -1,8 +1,8 @@
 //! Assigns tasks to stages, and builds one stage or the release.
 
 use super::footprint::{Footprint, FootprintMeter};
-use super::{Planner, Vector};
-use crate::stage::{NodeId, Release, Stage, Step, VariableId};
+use super::{Planner, Storage, Vector};
+use crate::stage::{NodeId, Release, Stage, Step};
 use crate::{Builder, CostEstimate, ProgramContext};
 use quorate_math::Field;
 
@@ -12,6 +12,9 @@ const MAX_STAGE_LAYER_COUNT: usize = 25;
 
 /// The total size of the tasks of a stage, unless one task alone exceeds it.
 const MAX_STAGE_BYTES: u64 = 96 << 20;
+
+/// The same for the binary stages of a plan with conversions, whose PRSS shares take half a byte per bit.
+const MAX_CONVERTED_STAGE_BYTES: u64 = 2 * MAX_STAGE_BYTES;
 
 /// The stages of a circuit.
 pub(crate) struct StagePlan {
@@ -23,6 +26,7 @@ pub(crate) struct StagePlan {
     /// Per vector, the last stage that reads it. The release follows the last stage.
     last_stages: Vec<Option<usize>>,
     stage_count: usize,
+    stage_fields: Vec<Field>,
 }
 
 impl StagePlan {
@@ -37,6 +41,7 @@ impl StagePlan {
             task_stages: vec![Some(0); planner.tasks.len()],
             last_stages: Vec::new(),
             stage_count: 0,
+            stage_fields: Vec::new(),
             planner,
             views,
         };
@@ -51,6 +56,11 @@ impl StagePlan {
         self.stage_count
     }
 
+    /// See [`Planner::get_max_comparison_count`].
+    pub fn get_max_comparison_count(&self) -> usize {
+        self.planner.get_max_comparison_count()
+    }
+
     pub fn get_task_count(&self) -> usize {
         self.planner.get_task_count()
     }
@@ -63,7 +73,7 @@ impl StagePlan {
     pub fn compute_checkpoint_bytes(&self) -> u64 {
         let mut changes_bytes = vec![0i64; self.stage_count + 1];
         for (vector, stages) in self.iter_variables() {
-            let size_bytes = match self.planner.field {
+            let size_bytes = match vector.field {
                 Field::Binary => vector.length.div_ceil(8),
                 Field::Prime => vector.length * 8,
             };
@@ -118,7 +128,7 @@ impl StagePlan {
 
     /// Builds the stage with `stage_index`, which must not be the first of a plan with a parameter.
     pub fn build_stage(&self, context: &ProgramContext, stage_index: usize) -> Stage {
-        let mut builder = Builder::new(self.planner.field);
+        let mut builder = Builder::new(self.stage_fields[stage_index]);
         let nodes = self.build_tasks(&mut builder, context, stage_index, &[], None);
         self.finish_stage(builder, stage_index, &nodes)
     }
@@ -155,10 +165,12 @@ impl StagePlan {
 
     fn finish_stage(&self, mut builder: Builder, stage_index: usize, nodes: &[NodeId]) -> Stage {
         for (vector, stages) in self.iter_variables() {
-            if stages.start == stage_index {
-                builder.store_variable(get_variable(vector), nodes[vector.index]);
+            if stages.start == stage_index && vector.storage == Storage::Masked {
+                builder.store_variable(vector.get_variable(), nodes[vector.index]);
+            } else if stages.start == stage_index {
+                builder.store_published(vector.get_variable(), nodes[vector.index]);
             } else if stages.contains(&stage_index) {
-                builder.retain_variable(get_variable(vector));
+                builder.retain_variable(vector.get_variable());
             }
         }
         builder.compile_stage()
@@ -204,9 +216,16 @@ impl StagePlan {
                     nodes[vector.index] = node;
                 }
             } else {
-                // In the binary field, all vectors of a plan are bits.
                 for &vector in task.results.iter().filter(|vector| is_read[vector.index]) {
-                    nodes[vector.index] = builder.read_bits(get_variable(vector), vector.length);
+                    let (variable, length) = (vector.get_variable(), vector.length);
+                    nodes[vector.index] = match vector.storage {
+                        // A conversion reads the variable itself.
+                        Storage::Masked if vector.field != builder.get_field() => continue,
+                        // In the binary field, all vectors of a plan are bits.
+                        Storage::Masked => builder.read_bits(variable, length),
+                        Storage::Published => builder.read_published_plane(variable, length),
+                        Storage::Sampled => builder.read_sampled_bits(variable, length),
+                    };
                 }
             }
         }
@@ -247,7 +266,7 @@ impl StagePlan {
         }
     }
 
-    /// Fills one stage after another in the order of depth, so that independent tasks share rounds.
+    /// Fills one stage after another in the order of phase and depth, so that independent tasks share rounds.
     fn assign_stages(&mut self) {
         let Planner {
             tasks, producers, ..
@@ -264,12 +283,13 @@ impl StagePlan {
         let mut order: Vec<_> = (0..tasks.len())
             .filter(|&index| tasks[index].results.iter().any(is_read))
             .collect();
-        order.sort_by_key(|&index| depths[index]);
+        order.sort_by_key(|&index| (tasks[index].phase, depths[index]));
 
         self.task_stages = vec![None; tasks.len()];
         // Per task, the stage and the layer in which its results are complete.
         let mut ends = vec![(0, 0); tasks.len()];
         let (mut stage, mut stage_bytes) = (0, 0);
+        self.stage_fields = vec![self.planner.field];
         for index in order {
             let task = &tasks[index];
             let operand_ends = task
@@ -281,11 +301,20 @@ impl StagePlan {
                 let is_too_deep = layer > 0
                     && task.layer_count > 0
                     && layer + task.layer_count > MAX_STAGE_LAYER_COUNT;
+                let field = task.results[0].field;
+                let max_bytes = match field == self.planner.field {
+                    true => MAX_STAGE_BYTES,
+                    false => MAX_CONVERTED_STAGE_BYTES,
+                };
                 if stage_bytes > 0
-                    && (is_too_deep || stage_bytes + task.size_bytes > MAX_STAGE_BYTES)
+                    && (is_too_deep
+                        || stage_bytes + task.size_bytes > max_bytes
+                        || field != self.stage_fields[stage])
                 {
+                    self.stage_fields.push(field);
                     (stage, stage_bytes, layer) = (stage + 1, 0, 0);
                 }
+                self.stage_fields[stage] = field;
                 stage_bytes += task.size_bytes;
                 self.task_stages[index] = Some(stage);
             }
@@ -293,8 +322,4 @@ impl StagePlan {
         }
         self.stage_count = stage + 1;
     }
-}
-
-fn get_variable(vector: Vector) -> VariableId {
-    VariableId(vector.index as u32)
 }

@@ -121,10 +121,11 @@ fn two_operands_a_compared_operand_and_a_large_count_keep_the_radix_select() -> 
     let mut mark_top_k = |operand, count| example.builder.mark_top_k(operand, count);
     let [first, second] = [mark_top_k(values, 5)?, mark_top_k(squares, 5)?];
     let [compared, large] = [mark_top_k(filtered_values, 5)?, mark_top_k(values, 1025)?];
-    for outputs in [&[squares][..], &[first, second], &[compared], &[large]] {
+    for outputs in [&[squares][..], &[first, second], &[large]] {
         assert!(example.build_program(outputs)?.to_filtered().is_none());
     }
     // No output depends on the other selections.
+    evaluate_filtered(&example, &[compared])?;
     evaluate_filtered(&example, &[first])
 }
 

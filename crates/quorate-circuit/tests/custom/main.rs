@@ -7,6 +7,7 @@ mod filtered;
 mod format;
 mod limits;
 mod lists;
+mod long_vectors;
 mod refusals;
 mod reshared_inputs;
 mod row_order;
@@ -60,6 +61,27 @@ fn evaluate_both_ways(
         };
         assert!(evaluate_cleartext(&Program::Custom(program.clone()), &context, &parts)? == views);
     }
+    // The sizes have 2, 11 and 19 groups of key holders.
+    let (party_count, threshold) = match views.concat().len() / 8 % 7 {
+        1 => (11, 3),
+        2 => (13, 4),
+        _ => (3, 1),
+    };
+    let context = ProgramContext {
+        party_count,
+        dealers: (0..threshold).collect(),
+        ..ProgramContext::with_banks(threshold, inputs.keys().copied())
+    };
+    let mut converted = program.with_conversions_from(1)?;
+    if Program::Custom(program.clone()).has_phases() {
+        converted = converted.to_filtered().unwrap_or(converted);
+    }
+    let converted_views = evaluate_cleartext(&Program::Custom(converted), &context, &parts)?;
+    assert!(
+        converted_views == views,
+        "with conversions: {}",
+        program.to_json()
+    );
     assert_eq!(views.len(), program.get_recipients().len());
     for (view, elements) in views.iter().enumerate() {
         let mut expected = expected.clone();

@@ -97,9 +97,16 @@ fn a_program_that_costs_too_much_is_refused() -> TestResult {
     let is_equal = example.builder.test_equal(column, row)?;
     let counts = [is_less, is_equal].map(|flags| example.builder.sum_axes(flags, &[0]).unwrap());
     assert_refused(
-        example.build_program(&counts),
-        "operation 3 (equal): the program needs",
+        example.build_program(&counts)?.count_stages(true),
+        "with dealt randomness, operation 3 (equal): the program needs",
     );
+    let mut result = is_less;
+    for _ in 0..8 {
+        let sums = example.builder.add_arrays(result, row)?;
+        result = example.builder.test_less(sums, column)?;
+    }
+    let count = example.builder.sum_axes(result, &[0])?;
+    assert_refused(example.build_program(&[count]), "the program needs");
     Ok(())
 }
 

@@ -220,6 +220,9 @@ impl JobParameters {
         specification.min_bank_count = specification.min_bank_count.max(min_fresh_count);
         specification.validate_fields(roster)?;
         let validated = specification.decode_program(roster, &program)?;
+        if let Program::Custom(program) = &validated {
+            program.count_stages(roster.get_parameters().is_dealt)?;
+        }
         specification.is_filtered_first =
             matches!(&validated, Program::Custom(program) if program.to_filtered().is_some());
         Ok((

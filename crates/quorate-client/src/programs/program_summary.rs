@@ -79,7 +79,8 @@ fn estimate_cost(program: &CustomProgram) -> Result<(usize, CostEstimate), Progr
     let bank_count = program.get_definition().banks.len();
     let cluster = SharingParameters::with_default_threshold(bank_count).ok();
     let program = (cluster.and_then(|_| program.to_filtered())).unwrap_or_else(|| program.clone());
-    let (stage_count, program) = (program.get_stage_count(), Program::Custom(program));
+    let stage_count = program.count_stages(cluster.is_some_and(|cluster| cluster.is_dealt))?;
+    let program = Program::Custom(program);
     let context = match cluster {
         Some(cluster) => program.create_context(cluster, bank_count),
         None => ProgramContext::with_banks(1, 0..bank_count),

@@ -10,7 +10,7 @@ use quorate_circuit::machine::{
 use quorate_circuit::stage::{Encoding, InputId, OpeningId, Stage, VariableId};
 use quorate_math::{Field, unpack_nibbles};
 
-use super::check::CheckAccumulator;
+use super::check::{CheckAccumulator, HashShare};
 use super::checkpoint::Checkpoint;
 use super::label::{Label, Purpose};
 use super::mask_cache::MaskKey;
@@ -113,7 +113,7 @@ impl StageBackend {
     }
 
     /// Overwrites `output` with `secret`, with two shares per byte if `is_compact`.
-    fn write_shares(&self, secret: Secret, is_compact: bool, output: &mut [u8]) {
+    fn write_shares(&mut self, secret: Secret, is_compact: bool, output: &mut [u8]) {
         let field = self.stage.field;
         match secret {
             Secret::Input { source, offset } if is_compact => {
@@ -132,6 +132,19 @@ impl StageBackend {
             Secret::SubsetRandomness(subset, vector) => self
                 .randomness
                 .write_subset_randomness(subset, vector, output),
+            Secret::MaskSummand(summand) => {
+                let mut integers = Buffer::new(summand.element_count * size_of::<u64>());
+                let mut witness = HashShare::default();
+                let label = self.checkpoint.variables[&summand.variable].label;
+                let factor = (self.randomness).write_mask_summand(
+                    label,
+                    summand.group_index,
+                    &mut integers,
+                    &mut witness,
+                );
+                self.check.absorb_witness(&witness);
+                summand.write_share(&integers, factor as u8, is_compact, output);
+            }
             Secret::PreparedMask { index, is_bits } => {
                 let length = match (is_compact, is_bits) {
                     (true, _) => 2 * output.len(),

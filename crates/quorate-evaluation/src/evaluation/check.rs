@@ -109,6 +109,7 @@ pub(super) struct CheckAccumulator {
     operands: LinearHash,
     /// The sums before the terms of the latest round.
     round_start: [HashShare; 2],
+    witness_count: u64,
 }
 
 impl CheckAccumulator {
@@ -120,6 +121,7 @@ impl CheckAccumulator {
             products: empty.clone(),
             operands: empty,
             round_start: Default::default(),
+            witness_count: 0,
         }
     }
 
@@ -147,6 +149,12 @@ impl CheckAccumulator {
         let stream = 1 << 61 | u64::from(opening.0);
         self.linear.absorb_vector(stream, 0, mask);
         self.products.absorb_product(stream, 0, mask, mask);
+    }
+
+    /// Adds shares that must have degree t, and are part of no identity.
+    pub(crate) fn absorb_witness(&mut self, shares: &[u8]) {
+        (self.operands).absorb_vector(1 << 60 | self.witness_count, 0, shares);
+        self.witness_count += 1;
     }
 
     pub(crate) fn begin_round(&mut self) {

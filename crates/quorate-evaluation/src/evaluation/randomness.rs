@@ -260,6 +260,25 @@ impl JobRandomness {
         }
     }
 
+    /// Overwrites `integers` with a summand of the mask with `label`, and returns the factor of
+    /// [`PrssKeys::fill_summand`].
+    ///
+    /// A corrupted key or label would give the shares and their check the same wrong summand. So `witness` gets
+    /// degree-t shares from the same keys and label, for the degree check.
+    pub(super) fn write_mask_summand(
+        &self,
+        label: Label,
+        group_index: usize,
+        integers: &mut [u8],
+        witness: &mut [u8],
+    ) -> u64 {
+        let keys = derive_attempt_keys(self.source.get_plan_keys(), label.attempt);
+        let stream = label.to_stream(Purpose::OpeningMask);
+        let factor = keys.fill_summand(group_index, stream, integers);
+        keys.fill_random_elements(Field::Binary, stream, 0, witness);
+        factor
+    }
+
     /// Returns the keys for `purpose` of the preparation, or of the plan if it has none.
     fn derive_subset_keys(&self, purpose: &[u8]) -> PrssKeys {
         let plan_keys = self.source.get_plan_keys();

@@ -6,16 +6,17 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use quorate_circuit::custom::{
-    BankInput, CustomProgram, Input, ProgramBuilder, generate_input, generate_program,
+    BankInput, CustomProgram, Input, ProgramBuilder, generate_extended_program, generate_input,
+    generate_program,
 };
-use quorate_circuit::stage::{InputId, Step};
+use quorate_circuit::stage::{InputId, Operation, Stage, Step};
 use quorate_circuit::{Program, ProgramContext};
 use quorate_evaluation::evaluation::{CheckError, verify_check};
 use quorate_math::{Field, PrssDealer, SharingParameters};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use crate::cluster::{Cluster, Hooks};
+use crate::cluster::{Cluster, Hooks, derive_randomness};
 
 const BANKS: [&str; 2] = ["bank-01", "bank-02"];
 
@@ -55,10 +56,8 @@ fn run_program(
     rng: &mut ChaCha8Rng,
 ) -> Result<(), CheckError> {
     let sharing = SharingParameters::with_default_threshold(party_count).expect("allowed size");
-    let mut cluster = Cluster::new(
-        &PrssDealer::generate_seeds(sharing, rng).expect("a PRSS cluster"),
-        sharing,
-    );
+    let dealer = PrssDealer::generate_seeds(sharing, rng).expect("a PRSS cluster");
+    let mut cluster = Cluster::new(&dealer, sharing);
     let job = Program::Custom(program.clone());
     for (&bank, arrays) in inputs {
         let parts = program
@@ -73,15 +72,25 @@ fn run_program(
             cluster.share_input(InputId::from_bank(bank, part), layout.kind, &data, rng);
         }
     }
-    let context = ProgramContext::with_banks(sharing.threshold, inputs.keys().copied());
+    let context = ProgramContext {
+        party_count,
+        ..ProgramContext::with_banks(sharing.threshold, inputs.keys().copied())
+    };
     loop {
         match job
             .build_step(&context, &cluster.parties[0].checkpoint.revealed)
             .expect("a valid step")
         {
             Step::Stage(stage) => {
+                let field = stage.field;
                 let shares = cluster.run_stage(&Arc::new(stage), hooks);
-                verify_check(program.get_field(), sharing.threshold, &shares)?;
+                verify_check(field, sharing.threshold, &shares)?;
+                // Every other stage reads the masks of an earlier attempt.
+                let attempt = cluster.parties[0].checkpoint.revealed.len() as u32 / 2;
+                for party in &mut cluster.parties {
+                    party.randomness =
+                        derive_randomness(&dealer, party.index, Default::default(), attempt);
+                }
             }
             Step::Release(release) => {
                 let elements = cluster
@@ -190,4 +199,84 @@ fn a_wrong_share_of_any_opening_fails_the_check() {
         };
         assert!(run_program(&program, &inputs, 3, &hooks, rng).is_err());
     }
+}
+
+#[test]
+fn random_programs_with_conversions_agree_with_the_reference_evaluator() {
+    for seed in 0..11 {
+        let rng = &mut ChaCha8Rng::seed_from_u64(seed);
+        let party_count = 3 + seed as usize;
+        let (program, inputs) = match party_count {
+            ..=8 => {
+                let program =
+                    generate_extended_program(&BANKS.map(String::from), "risk-desk", 4, rng)
+                        .unwrap();
+                let inputs =
+                    (0..BANKS.len()).map(|bank| (bank, generate_input(&program, bank, rng)));
+                (program.clone(), inputs.collect())
+            }
+            _ => build_comparison_job(&[5, 6, 7, 1000, 0]),
+        };
+        let program = program.with_conversions_from(1).unwrap();
+        assert_eq!(
+            run_program(&program, &inputs, party_count, &Transcript::default(), rng),
+            Ok(())
+        );
+    }
+}
+
+/// Returns a program that converts `values` to compare them with 6, and its inputs.
+fn build_comparison_job(values: &[i64]) -> (CustomProgram, BTreeMap<usize, BankInput>) {
+    let build_program = || {
+        let mut builder = ProgramBuilder::new(BANKS);
+        let input = Input::new("values", [values.len()], 0..=1000).with_bank(BANKS[0]);
+        let (values, limit) = (builder.declare_input(input)?, builder.create_scalar(6)?);
+        let is_less = builder.test_less(values, limit)?;
+        builder.declare_output("is_less", is_less, ["risk-desk"])?;
+        builder.build_program()?.with_conversions_from(1)
+    };
+    let arrays = BankInput::from([("values".to_owned(), values.to_vec())]);
+    (
+        build_program().expect("a valid program"),
+        BTreeMap::from([(0, arrays)]),
+    )
+}
+
+/// All inputs and all results are equal, so a missing or reused mask repeats a word.
+#[test]
+fn no_opened_word_of_a_conversion_repeats() {
+    let (program, inputs) = build_comparison_job(&[0; 56 * 64]);
+    let (transcript, rng) = (Transcript::default(), &mut ChaCha8Rng::seed_from_u64(1));
+    run_program(&program, &inputs, 4, &transcript, rng).unwrap();
+    let opened = transcript.0.take().concat();
+    let mut words = opened.as_chunks::<8>().0.to_vec();
+    words.sort_unstable();
+    assert!(words.len() > 10_000 && words.is_sorted_by(|left, right| left < right));
+}
+
+/// Makes the first party derive its summands under the label of another variable, for its shares and for their check.
+struct WrongSummand;
+
+impl Hooks for WrongSummand {
+    fn get_stage(&self, party: usize, stage: &Arc<Stage>) -> Arc<Stage> {
+        let (mut stage, mut first_variable) = (Stage::clone(stage), None);
+        for node in &mut stage.nodes {
+            if let (0, Operation::MaskSummand(summand)) = (party, &mut node.operation) {
+                summand.variable = *first_variable.get_or_insert(summand.variable);
+            }
+        }
+        stage.into()
+    }
+}
+
+/// With exactly 2t+1 parties, nothing but the witness contradicts a share of degree 2t.
+#[test]
+fn a_summand_from_a_wrong_label_fails_the_check() {
+    // The value and the random bits of its result both take one integer.
+    let (program, inputs) = build_comparison_job(&[3]);
+    let rng = &mut ChaCha8Rng::seed_from_u64(1);
+    assert_eq!(
+        run_program(&program, &inputs, 3, &WrongSummand, rng),
+        Err(CheckError::Degree)
+    );
 }

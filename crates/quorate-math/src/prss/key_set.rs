@@ -80,6 +80,15 @@ impl KeySet {
         self.select_keys(|subset| !subset.contains(party))
     }
 
+    /// Returns keys whose elements are the part of the secrets that the selected subsets contribute.
+    pub(super) fn select_summand_keys(&self, is_selected: impl Fn(Subset) -> bool) -> Arc<Self> {
+        let (subsets, seeds) = self
+            .iter_seeds()
+            .filter(|(subset, _)| is_selected(*subset))
+            .unzip();
+        Self::new(subsets, seeds, Polynomial::Random(None))
+    }
+
     fn select_keys(&self, is_selected: impl Fn(Subset) -> bool) -> Arc<Self> {
         let mut seeds = Vec::with_capacity(self.seeds.len());
         let mut subsets = Vec::new();

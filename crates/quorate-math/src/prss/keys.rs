@@ -199,6 +199,27 @@ impl PrssKeys {
         Some((seed, factor))
     }
 
+    /// Overwrites `output` with one summand of the secrets of `stream` in the prime field, if this party is in the
+    /// group of [`Subset::list_holder_groups`] with `group_index`. The summands of all groups add up to the secrets.
+    ///
+    /// Returns the factor that turns a bit of the summand into this party's share of it, which has degree 2t in the
+    /// binary field. It is zero outside the group.
+    pub fn fill_summand(&self, group_index: usize, stream: u64, output: &mut [u8]) -> u64 {
+        let party_count = self.parameters.party_count;
+        let groups = Subset::list_holder_groups(party_count, self.parameters.threshold);
+        output.fill(0);
+        let group = groups[group_index];
+        if group.contains(self.party) {
+            let keys = self.random.select_summand_keys(|subset| {
+                groups.iter().position(|group| group.0 & subset.0 == 0) == Some(group_index)
+            });
+            keys.add_elements(Field::Prime, stream, 0, output);
+        }
+        let others = Subset::from_members((0..party_count).filter(|&party| !group.contains(party)));
+        let point = Field::Binary.get_evaluation_point(ShareIndex(self.party));
+        others.compute_random_coefficient(Field::Binary, point)
+    }
+
     /// Adds random degree-2t shares of zero, from index `offset` of `stream` on.
     pub fn add_zero_shares(&self, field: Field, stream: u64, offset: usize, output: &mut [u8]) {
         self.zero
@@ -277,5 +298,52 @@ impl PrssDealer {
     /// The binary elements are also the packed secrets of [`PrssKeys::fill_random_bits`].
     pub fn add_secret_elements(&self, field: Field, stream: u64, offset: usize, output: &mut [u8]) {
         self.random.add_elements(field, stream, offset, output);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::SeedableRng;
+    use rand_chacha::ChaCha8Rng;
+
+    use super::*;
+    use crate::reconstruct_checked;
+
+    #[test]
+    fn the_summands_of_the_holder_groups_add_up_to_the_secret_in_every_cluster() {
+        let sizes = (3..=MAX_PRSS_PARTY_COUNT).flat_map(|n| (1..n).map(move |t| (n, t)));
+        for parameters in sizes.filter_map(|(n, t)| SharingParameters::new(n, t).ok()) {
+            let (party_count, threshold) = (parameters.party_count, parameters.threshold);
+            let dealer =
+                PrssDealer::generate_seeds(parameters, &mut ChaCha8Rng::seed_from_u64(1)).unwrap();
+            let keys = Vec::from_iter(
+                (0..party_count).map(|party| dealer.build_party_keys(party).unwrap()),
+            );
+            let (mut sum, mut expected) = ([0; 16], [0; 16]);
+            for (index, group) in Subset::list_holder_groups(party_count, threshold)
+                .into_iter()
+                .enumerate()
+            {
+                let mut summands = vec![[0; 16]; party_count];
+                let factors = Vec::from_iter(
+                    (keys.iter().zip(&mut summands))
+                        .map(|(keys, summand)| [keys.fill_summand(index, 7, summand) as u8]),
+                );
+                let shares = Vec::from_iter(
+                    (0..)
+                        .map(ShareIndex)
+                        .zip(factors.iter().map(|factor| &factor[..])),
+                );
+                assert_eq!(
+                    reconstruct_checked(Field::Binary, 2 * threshold, &shares).unwrap()[..],
+                    [1]
+                );
+                let summand = summands[group.iter_members().next().unwrap()];
+                assert!(group.iter_members().all(|party| summands[party] == summand));
+                Field::Prime.add_vector(&mut sum, &summand);
+            }
+            dealer.add_secret_elements(Field::Prime, 7, 0, &mut expected);
+            assert_eq!(sum, expected, "{parameters:?}");
+        }
     }
 }

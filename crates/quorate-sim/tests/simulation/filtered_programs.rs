@@ -48,6 +48,12 @@ fn kill_two_parties(simulation: &mut Simulation) {
     simulation.end_fault(outage);
 }
 
+fn cut_power(simulation: &mut Simulation) {
+    let outage = simulation.start_fault(FaultKind::PowerLoss, PartySet::with_all(PARTY_COUNT));
+    simulation.run_for(Duration::from_secs(1));
+    simulation.end_fault(outage);
+}
+
 /// Starts the faults after each of 24 delays, which cover all stages.
 fn sweep_delays(start_faults: impl Fn(&mut Simulation) + Sync) {
     let programs = (0..).map(|seed| RandomProgram {
@@ -78,12 +84,24 @@ fn two_parties_fail_during_divisions_and_selections() {
     });
 }
 
+/// Restarts or epochs in the later stages read the masks of a conversion that an earlier attempt has drawn.
+#[test]
+#[ignore = "second tier"]
+fn parties_fail_between_the_stages_of_a_conversion() {
+    let programs = RandomProgram::CONVERTED_SEEDS.map(|seed| RandomProgram {
+        seed,
+        bank_count: PARTY_COUNT,
+    });
+    // The even indices have PRSS.
+    let cases = (0..).step_by(2).zip(programs).take(12);
+    (Vec::from_iter(cases).into_par_iter()).for_each(|case| {
+        let start_faults = [kill_two_parties, cut_power][case.0 / 2 % 2];
+        run_program(case, start_faults).unwrap_or_else(|error| panic!("{case:?}: {error}"))
+    });
+}
+
 #[test]
 #[ignore = "second tier"]
 fn all_parties_lose_power_and_their_bundles_in_any_stage() {
-    sweep_delays(|simulation| {
-        let outage = simulation.start_fault(FaultKind::PowerLoss, PartySet::with_all(PARTY_COUNT));
-        simulation.run_for(Duration::from_secs(1));
-        simulation.end_fault(outage);
-    });
+    sweep_delays(cut_power);
 }

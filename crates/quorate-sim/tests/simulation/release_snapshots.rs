@@ -11,11 +11,11 @@ fn the_outputs_of_programs_keep_the_variables_of_unconverted_snapshots() {
     let filtered = programs.clone().filter_map(|program| program.to_filtered());
     let releases = Vec::from_iter(
         (programs.take(40).chain(filtered.take(4)))
-            .map(|program| format!("{:?}", program.build_release())),
+            .map(|program| format!("{:?}", program.build_unconverted_release().unwrap())),
     );
     assert_eq!(
         Digest::from_value("releases", &releases).to_string(),
         "6123d3b95c8cacbad9c8210736e1e21ba1fc67b1425cb01be77ed60087cca0d4",
-        "build_release has changed: migration/results needs a frozen copy of the previous one"
+        "build_unconverted_release has changed: migration/results needs a frozen copy of the previous one"
     );
 }

@@ -23,7 +23,7 @@ use rayon::prelude::*;
 /// compiler, raise the version and append a digest. Replace one only if no release has its version.
 const DIGESTS: &[&str] = &[
     "d68b51934173d8283ace7870b8e771ff1559981f13aa6810023bd5718a97712a",
-    "8762e308f0e0d2f0e3f99bbaf5663ff37b209561448874ed485da0e8c4c98c83",
+    "ee600cc19ddb44310517af9687ff5a23a3f1e1e8195b0a42cf8bcf66f858711a",
 ];
 
 const BANK_COUNT: usize = 7;
@@ -101,6 +101,16 @@ fn list_programs(cluster: SharingParameters) -> Vec<Program> {
     let custom = (0..).map(|seed| RandomProgram { seed, bank_count }.build_program());
     let filtered = custom.clone().filter_map(|program| program.to_filtered());
     programs.extend(custom.take(40).chain(filtered.take(4)).map(Program::Custom));
+    let extended = RandomProgram::EXTENDED_SEEDS.take(12).map(|seed| {
+        let program = RandomProgram { seed, bank_count }.build_program();
+        program
+            .with_conversions_from(1)
+            .expect("the program is within the limits")
+    });
+    let converted = RandomProgram::CONVERTED_SEEDS
+        .take(2)
+        .map(|seed| RandomProgram { seed, bank_count }.build_program());
+    programs.extend(extended.chain(converted).map(Program::Custom));
     programs
 }
 

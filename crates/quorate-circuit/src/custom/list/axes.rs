@@ -103,6 +103,7 @@ pub(super) fn infer_axes(
         | Operation::Select { .. }
         | Operation::Divide { .. }
         | Operation::Remainder { .. }
+        | Operation::SquareRoot { .. }
         | Operation::Quotient { .. }
         | Operation::Modulo { .. }
         | Operation::TopKMask { .. } => {

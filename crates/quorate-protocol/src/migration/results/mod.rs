@@ -349,7 +349,7 @@ impl FinishedJob {
             }
             .compute_views(&variables),
             Program::Custom(program) => {
-                snapshot.evaluate_release(&program.build_release(), &variables)
+                snapshot.evaluate_release(&program.build_unconverted_release()?, &variables)
             }
             Program::ReportSet(_) => None,
         };

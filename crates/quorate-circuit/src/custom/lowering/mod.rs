@@ -1,25 +1,31 @@
 //! Turns the operations of a program into the tasks of a planner.
 
-use std::collections::BTreeMap;
+mod planes;
+
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use quorate_math::Field;
 
 use super::boolean_lowering::apply_circuit;
+use super::filtered::list_dependencies;
 use super::limits::{check_definition, check_stages, check_tasks};
 use super::program::Interface;
 use super::shape::{MatrixProductShape, count_elements, list_axes, list_broadcast_axes};
 use super::{Array, ArrayType, BinaryOperator, BooleanCircuit, Input, Operation, Reduction};
 use crate::ProgramError;
-use crate::integer::{Division, Rows, encode_integer};
+use crate::integer::{Division, Planes, Rows, encode_integer};
 use crate::planner::{Planner, StagePlan, Vector};
 use crate::report::RowMap;
-use crate::stage::InputId;
+use crate::stage::{InputId, VariableId};
 
-/// Plans the stages of a program, and checks their cost against the limits.
-pub(super) fn plan_stages(interface: &Interface) -> Result<StagePlan, ProgramError> {
+/// Plans the stages of a program, and checks their cost against the limits. `planner` must be empty.
+pub(super) fn plan_stages(
+    interface: &Interface,
+    planner: Planner,
+) -> Result<StagePlan, ProgramError> {
     check_definition(&interface.definition)?;
-    let mut lowering = Lowering::new(interface);
+    let mut lowering = Lowering::new(interface, planner);
     lowering.lower_operations(interface.types.len())?;
     lowering.plan_outputs()
 }
@@ -27,9 +33,10 @@ pub(super) fn plan_stages(interface: &Interface) -> Result<StagePlan, ProgramErr
 /// Plans stages whose one view is `operand` minus its least possible element.
 pub(super) fn plan_operand(
     interface: &Interface,
+    planner: Planner,
     operand: Array,
 ) -> Result<StagePlan, ProgramError> {
-    let mut lowering = Lowering::new(interface);
+    let mut lowering = Lowering::new(interface, planner);
     lowering.lower_operations(operand.0 + 1)?;
     let summands = [(1, lowering.vectors[operand.0])];
     let view = (lowering.planner).combine_vectors(&summands, -interface.types[operand.0].minimum);
@@ -40,10 +47,11 @@ pub(super) fn plan_operand(
 /// largest elements of the view of [`plan_operand`] in descending order, and then their indices.
 pub(super) fn plan_with_top_elements(
     interface: &Interface,
+    planner: Planner,
     operand: Array,
     count: usize,
 ) -> Result<StagePlan, ProgramError> {
-    let mut lowering = Lowering::new(interface);
+    let mut lowering = Lowering::new(interface, planner);
     let planner = &mut lowering.planner;
     let parameter = planner.add_parameter(2 * count);
     let [values, indices] =
@@ -59,19 +67,36 @@ struct Lowering<'a> {
     planner: Planner,
     /// The row-major elements of each earlier array.
     vectors: Vec<Vector>,
+    /// The bit planes of the vectors that have been converted.
+    planes: BTreeMap<VariableId, Planes>,
     /// The sorted values and indices for each operand and count of a top-k.
     sorted: BTreeMap<(Array, usize), [Vector; 2]>,
+    /// The operands and the counts of the top-k operations whose indices an output depends on.
+    indexed: BTreeSet<(Array, usize)>,
     /// An operand whose largest values and their indices are given.
     top_elements: Option<(Array, [Vector; 2])>,
 }
 
 impl<'a> Lowering<'a> {
-    fn new(interface: &'a Interface) -> Self {
+    fn new(interface: &'a Interface, planner: Planner) -> Self {
+        let outputs = interface
+            .definition
+            .outputs
+            .iter()
+            .map(|output| output.array);
+        let operations = list_dependencies(&interface.definition.operations, outputs);
+        let indexed = operations.filter_map(|operation| match *operation {
+            Operation::TopKIndices { operand, count }
+            | Operation::RowTopKIndices { operand, count } => Some((operand, count)),
+            _ => None,
+        });
         Self {
             interface,
-            planner: Planner::new(interface.field),
+            planner,
             vectors: Vec::new(),
+            planes: BTreeMap::new(),
             sorted: BTreeMap::new(),
+            indexed: indexed.collect(),
             top_elements: None,
         }
     }
@@ -141,6 +166,9 @@ impl<'a> Lowering<'a> {
                 left,
                 right,
             } => {
+                if let Some(vector) = self.compare_converted(operator, [left, right], shape) {
+                    return vector;
+                }
                 let max_difference = self.get_type(left).get_max_difference(self.get_type(right));
                 let [left, right] =
                     [left, right].map(|operand| self.broadcast_array(operand, shape));
@@ -160,6 +188,8 @@ impl<'a> Lowering<'a> {
                 self.get_type(operand).get_range(),
                 divisor,
             ),
+            Operation::SquareRoot { operand } => (self.planner)
+                .compute_square_root(self.vectors[operand.0], self.get_type(operand).maximum),
             Operation::Remainder { operand, divisor } => {
                 let quotient = self.lower_operation(&Operation::Divide { operand, divisor }, shape);
                 self.planner
@@ -396,6 +426,15 @@ impl<'a> Lowering<'a> {
             (Reduction::Maximum, _) => BinaryOperator::Maximum,
         };
         let mut rows = arrange_rows(operand);
+        if count > 1 && self.planner.should_convert(rows.length - length) {
+            let rows = Rows {
+                values: self.planner.transpose_matrix(rows, count),
+                row_length: count,
+                range: operand_type.get_range(),
+            };
+            let rank = (count - 1) * usize::from(reduction == Reduction::Maximum);
+            return self.planner.select_ranks(rows, &[rank]);
+        }
         let max_difference = operand_type.get_max_difference(operand_type);
         while rows.length > length {
             let half = rows.length / length / 2 * length;
@@ -408,19 +447,30 @@ impl<'a> Lowering<'a> {
     }
 
     fn sort_largest(&mut self, operand: Array, count: usize) -> [Vector; 2] {
-        let range = self.get_type(operand).get_range();
+        let rows = self.get_rows(operand);
+        if self.planner.should_convert(rows.row_length) {
+            return self.sort_rows(operand, count);
+        }
         *self.sorted.entry((operand, count)).or_insert_with(|| {
             let ranking = self
                 .planner
-                .rank_largest(self.vectors[operand.0], range, count, false);
+                .rank_largest(rows.values, rows.range, count, false);
             self.planner.sort_ranking(ranking)
         })
     }
 
+    /// Returns the values and the indices, which may be zeros if no output depends on them.
     fn sort_rows(&mut self, operand: Array, count: usize) -> [Vector; 2] {
-        let rows = self.get_rows(operand);
-        *(self.sorted.entry((operand, count)))
-            .or_insert_with(|| self.planner.sort_largest_in_rows(rows, count))
+        let (rows, has_indices) = (
+            self.get_rows(operand),
+            self.indexed.contains(&(operand, count)),
+        );
+        *self.sorted.entry((operand, count)).or_insert_with(|| {
+            match self.planner.sort_largest_in_rows(rows, count, has_indices)[..] {
+                [values, indices] => [values, indices],
+                ref sorted => [sorted[0], self.planner.create_constant(0, sorted[0].length)],
+            }
+        })
     }
 
     fn get_rows(&self, array: Array) -> Rows {
@@ -447,6 +497,9 @@ impl<'a> Lowering<'a> {
             factor,
             limit,
         };
+        if let Some(results) = self.divide_converted([dividend, divisor], division, shape) {
+            return results;
+        }
         let inverted = match &self.interface.definition.operations[divisor.0] {
             Operation::Constant { values, .. } => self.planner.invert_public(values, division),
             &Operation::Take {

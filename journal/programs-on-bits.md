@@ -1,0 +1,50 @@
+# Programs on bits, without dealers
+
+## Problem
+
+A comparison of 41 bits in a program opened 890 bytes, and a party sent 2.8 kB for it. A whole row of the report costs 0.5 kB. The cause is the mask: 61 random bits of the prime field, at 8 bytes
+each. No circuit in that field can open less than those 488 bytes, so the work has to move to the binary field. That needs a mask in both fields.
+
+## Options for the mask
+
+Opened bytes per comparison at 11 parties. Only the last row was built; the others are counted on paper.
+
+| source | bytes | why not |
+| --- | --- | --- |
+| 61 bits that are random in both fields | over 488 | as before |
+| one summand per PRSS key | 1,000 | 165 summands |
+| the dealers' bundles of the report | about 60, and 48 in bundles | No snapshot is written while a bundle is needed, and a failure starts again from the inputs. A party holds 63 bytes per conversion for the whole job, or 184 to 437 at 16 parties: 4 million conversions exceed the budget. |
+| **one summand per group of n-2t key holders** | **151** | needs PRSS |
+
+The first plan was the report's bundles. What replaced it: an opening may have degree 2t, so a value that n-2t parties know can be shared without any message. Every t-subset must miss one
+such group, which is a covering design C(n, 2t, t). It has 11 blocks at 11 parties, from the biplane. The table in `subset.rs` came from simulated annealing, and a test checks every size.
+
+A second simplification followed. The mask of an ordinary stored variable is already such a sum, so the conversion to bits needs no new mask, label or publication.
+
+**Guard columns.** An exact sum modulo the prime takes all 61 columns. Scaling the value to the top of the field first leaves its own columns and 4 more: 46 instead of 61 for a comparison of 41 bits.
+
+**Back to integers.** A reveal of `y + r` modulo the prime would cost about 220 bytes per integer. A random bit in both fields costs 11.4: one opening for the bit, and a 56th of a conversion.
+It is cheaper up to 19 bits, and one mechanism serves both cases. The checkpoint keeps the opening that sampled the bit, and not the bit, which saves 8 bytes for one more inverse square root.
+
+**The check.** The first design derived the summand twice, for the shares and for the check. A corrupted key or label gives both the same wrong value, and at a bare quorum nothing contradicts it.
+Hence the witness. `a_summand_from_a_wrong_label_fails_the_check` covers it.
+
+## The circuits
+
+| operation | design | rejected |
+| --- | --- | --- |
+| division by secrets | Restoring long division on planes, two bits per step of 4 rounds. | A converted comparison in each step of the reciprocal: 0.2 times the bytes, but 600 rounds. |
+| top-k of rows, maximum, sort | The existing merge network, with bit planes as its wires. An exchange opens 20 bytes. | |
+| several quantiles | One radix select in the prime field, where counting is free. The elements' bits and the indicators of 4-bit digits are shared, and a quantile adds 2 integers per digit. | On bits, a population count takes 15 rounds per digit, 150 in all. A sort opens half as much, in 554 rounds. |
+| square root | Written once, on the planner's comparisons. | |
+
+**A top-k after any operation.** The filter required a polynomial operand, because a comparison of values outside their ranges depends on its mask, and two epochs could then publish two operands under one
+conversion mask. Inputs have had range proofs since, so that condition was dropped.
+
+## What stays in the prime field
+
+The prime-field comparison was not deleted. It takes 5 rounds instead of 9, which is what a short vector waits for. It is also the only one with dealt randomness, and the range tests of old
+inputs and the numbering of old snapshots depend on it. The operations above the primitives of `integer/arithmetic.rs` are written once for both.
+
+With dealt randomness a mask is a combination of at least 2t+1 dealers' secrets, each known to one party. Converting there needs the bundles, with the drawbacks above. By count it would send 0.3 times today's
+bytes at 16 parties and 0.65 times at 100, before the way back.
