@@ -17,7 +17,7 @@ Opened bytes per comparison at 11 parties. Only the last row was built; the othe
 | **one summand per group of n-2t key holders** | **151** | needs PRSS |
 
 The first plan was the report's bundles. What replaced it: an opening may have degree 2t, so a value that n-2t parties know can be shared without any message. Every t-subset must miss one
-such group, which is a covering design C(n, 2t, t). It has 11 blocks at 11 parties, from the biplane. The table in `subset.rs` came from simulated annealing, and a test checks every size.
+such group, which is a covering design C(n, 2t, t). It has 11 blocks at 11 parties, from the biplane. Coded inputs use the same table, and a test checks every size.
 
 A second simplification followed. The mask of an ordinary stored variable is already such a sum, so the conversion to bits needs no new mask, label or publication.
 
@@ -27,7 +27,7 @@ A second simplification followed. The mask of an ordinary stored variable is alr
 It is cheaper up to 19 bits, and one mechanism serves both cases. The checkpoint keeps the opening that sampled the bit, and not the bit, which saves 8 bytes for one more inverse square root.
 
 **The check.** The first design derived the summand twice, for the shares and for the check. A corrupted key or label gives both the same wrong value, and at a bare quorum nothing contradicts it.
-Hence the witness. `a_summand_from_a_wrong_label_fails_the_check` covers it.
+Hence the witness. A model-labelled review then flipped a bit of the group's index, which the witness did not depend on, and got a wrong result past the check. It now depends on every parameter of the summand.
 
 ## The circuits
 

@@ -21,7 +21,7 @@ import numpy as np
 import quorate
 
 EXAMPLES = Path(__file__).resolve().parents[1] / "python" / "examples"
-EXAMPLE_NAMES = ["herfindahl_index", "capital_ratios", "worst_scenarios"]
+EXAMPLE_NAMES = ["herfindahl_index", "capital_ratios", "worst_scenarios", "expected_shortfall"]
 BIT_COUNT = 41
 DECILES = [decile / 10 for decile in range(1, 10)]
 

@@ -16,6 +16,7 @@ EXAMPLES_DIRECTORY = Path(__file__).parents[1] / "examples"
         ("herfindahl_index", ["--counterparties=60"], "Herfindahl index of sector 0: 0."),
         ("capital_ratios", ["--counterparties=60"], "Largest percentages of capital: "),
         ("worst_scenarios", ["--counterparties=70"], "Most frequent worst scenario: "),
+        ("expected_shortfall", ["--counterparties=30"], "Largest expected shortfall: C"),
         ("stress_scenario", [], "Worst scenario: "),
     ],
 )

@@ -124,3 +124,25 @@ def test_sums_of_the_largest_amounts_are_exact_up_to_their_limit(sign):
     inputs = {bank: {"counterparty_id": LIST.counterparty_id, "amount": values} for bank in banks}
     outputs = builder.build_program().evaluate_outputs(inputs, LIST)
     assert outputs["sector"].tolist() == [550 * values[0], sign * 5 * 10**13]
+
+
+@pytest.mark.parametrize(
+    "list_file",
+    [
+        b"counterparty_id,pd\nA,0.000123\nB,0.25\nC,1.5E-05\n",
+        b"counterparty_id;pd\nA;0,000123\nB;0,250\nC;0,000015\n",
+        pd.DataFrame({"counterparty_id": list("ABC"), "pd": [0.000123, 0.25, 0.000015]}),
+    ],
+)
+def test_a_list_column_has_six_decimal_places(list_file):
+    builder = quorate.ProgramBuilder(["bank-01"])
+    builder.declare_list(10)
+    amounts = builder.declare_input("amount", minimum=0, maximum=99, bank="bank-01", by_id=True)
+    rates = builder.read_list_column("pd", minimum=0, maximum=1, decimal_places=6)
+    builder.declare_output("loss", amounts * rates, "risk-desk")
+    program = builder.build_program()
+    inputs = {"bank-01": {"counterparty_id": list("ABC"), "amount": [2, 3, 4]}}
+    losses = program.evaluate_outputs(inputs, list_file)["loss"]
+    assert list(map(str, losses)) == ["0.000246", "0.750000", "0.000060"]
+    with pytest.raises(quorate.InvalidInputError, match="6 decimal places"):
+        program.evaluate_outputs(inputs, b"counterparty_id,pd\nA,0.0000001\nB,0\nC,0\n")

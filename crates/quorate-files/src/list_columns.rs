@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use quorate_circuit::report::{MAX_LIMIT_HUNDREDTHS, RowMap};
 
-use crate::amount::{DecimalParser, Rounding};
+use crate::amount::{AmountError, DecimalParser, Rounding};
 use crate::counterparties::{COLUMNS, CounterpartyList, ID_COLUMN};
 use crate::error::{FileError, FileErrorKind, LineError, truncate_cell};
 use crate::exposures::check_value_column;
@@ -92,16 +92,24 @@ impl<'a> ListColumns<'a> {
         &mut self,
         name: &str,
         rows: &RowMap,
+        place_count: u8,
     ) -> Result<Vec<(usize, Option<i64>)>, LineError> {
         let cells = self.read_text(name, ColumnType::Number)?;
         let parse_limit = |parser: &mut DecimalParser, cell: &ListCell| {
-            let cause = match parser.parse_cell(cell.line, Cell::new(&cell.text, cell.is_number), 2)
-            {
+            let cause = match parser.parse_cell(
+                cell.line,
+                Cell::new(&cell.text, cell.is_number),
+                place_count,
+            ) {
                 _ if cell.text.is_empty() => return Ok((cell.line, None)),
                 Ok(limit) if limit.abs() < MAX_LIMIT_HUNDREDTHS => {
                     return Ok((cell.line, Some(limit)));
                 }
-                Ok(_) => "is not below 10^15 in absolute value".to_owned(),
+                Ok(_) => format!("is not below 10^{} in absolute value", 17 - place_count),
+                Err(AmountError::TooManyDecimals) => format!("has more than {place_count} decimal places"),
+                Err(AmountError::Ambiguous) if place_count > 2 => {
+                    "is ambiguous: it has either a thousands separator or 3 decimal places; add a decimal place".to_owned()
+                }
                 Err(cause) => cause.to_string(),
             };
             let cause = format!(
@@ -248,11 +256,11 @@ mod tests {
         let list = CounterpartyList::parse_bytes("list.csv", bytes).unwrap();
         let options = InputOptions::default();
         let mut columns = ListColumns::new(&list, TableSource::Bytes(bytes), &options);
-        let first_limits = columns.read_limits("limit", &RowMap::new([Some(0), None], 1));
+        let first_limits = columns.read_limits("limit", &RowMap::new([Some(0), None], 1), 2);
         assert_eq!(first_limits.unwrap(), [(2, Some(500)), (3, None)]);
 
         columns.source = TableSource::Bytes(b"");
-        let second_limits = columns.read_limits("limit", &RowMap::new([None, Some(0)], 1));
+        let second_limits = columns.read_limits("limit", &RowMap::new([None, Some(0)], 1), 2);
         assert_eq!(second_limits.unwrap(), [(2, None), (3, Some(700))]);
     }
 }

@@ -15,6 +15,7 @@ impl ReportDefinition {
         });
         let numbers = list.iter_number_columns().map(|column| Self {
             above: Some(column.name.clone()),
+            extra_place_count: column.decimal_place_count.saturating_sub(2),
             ..Self::default()
         });
         groups.chain(numbers).collect()
@@ -68,14 +69,14 @@ impl ListFile {
     }
 }
 
-/// Returns the element with `place_count` decimal places, at most 2, for an amount.
+/// Returns the element with `place_count` decimal places for an amount, which has that many, and at least 2.
 /// The error does not quote the amount.
 pub(crate) fn convert_hundredths(
     hundredths: i64,
     place_count: u8,
     range: [i64; 2],
 ) -> Result<i64, String> {
-    let unit = 10i64.pow(2 - u32::from(place_count));
+    let unit = 10i64.pow(2u8.saturating_sub(place_count).into());
     if hundredths % unit != 0 {
         return Err(format!("has more than {place_count} decimal places"));
     }

@@ -33,6 +33,9 @@ pub struct ReportDefinition {
     pub group_by: Option<String>,
     /// The report has only the totals strictly above this column.
     pub above: Option<String>,
+    /// The decimal places of `above` beyond the 2 of an amount, if a program reads that column.
+    #[serde(skip)]
+    pub extra_place_count: u8,
     /// The order of those totals.
     #[serde(default)]
     pub rank_by: BreachOrder,
@@ -56,7 +59,7 @@ pub struct ResolvedReport {
     pub rows: RowMap,
     /// With `group_by`, the ID and the name of each row of the report.
     pub group_labels: Vec<(String, String)>,
-    /// With `above`, the limit of each row of the report.
+    /// With `above`, the limit of each row of the report, with the definition's `extra_place_count` further digits.
     pub limits_hundredths: Option<Vec<i64>>,
 }
 
@@ -231,7 +234,13 @@ impl ReportDefinition {
         }
         let rows = RowMap::new(targets, row_count);
         let limits_hundredths = (self.above.as_ref())
-            .map(|column| self.resolve_limits(&rows, column, &columns.read_limits(column, &rows)?))
+            .map(|column| {
+                self.resolve_limits(
+                    &rows,
+                    column,
+                    &columns.read_limits(column, &rows, 2 + self.extra_place_count)?,
+                )
+            })
             .transpose()?;
         Ok(ResolvedReport {
             definition: self,

@@ -9,7 +9,7 @@
 use bytes::Bytes;
 use quorate_math::Field;
 
-use super::lowering::{plan_operand, plan_with_top_elements};
+use super::lowering::{Selection, plan_operand, plan_with_top_elements};
 use super::program::Interface;
 use super::{Array, Operation};
 use crate::gadgets::count_bits;
@@ -22,11 +22,11 @@ use crate::{Builder, CostEstimate, ProgramContext, ProgramError};
 /// The size of the selection's vectors per element.
 const ELEMENT_VECTOR_BYTES: u64 = 1500;
 
-/// One stage converts all elements, so this bounds its memory.
+/// One stage converts all elements, so this bounds its memory. Of a longer vector, the filter ranks the maxima of groups.
 const MAX_LENGTH: usize = 500_000;
 
 /// No snapshot is stored before the suffix, and the selection needs room below the limit of stages.
-const MAX_PREFIX_STAGE_COUNT: usize = 64;
+const MAX_PREFIX_STAGE_COUNT: usize = 256;
 const MAX_SUFFIX_STAGE_COUNT: usize = 512;
 
 /// Up to this length, the integer stages take fewer rounds if they sort all elements, or if those have
@@ -56,17 +56,21 @@ impl FilteredPlan {
         let is_small =
             length <= MAX_SHORT_LENGTH && (count == length || bit_count <= MAX_NARROW_BIT_COUNT);
         let is_applicable = !is_small
-            && length <= MAX_LENGTH
             && count <= MAX_RANKED_COUNT
             && selections.iter().all(|&(other, _)| other == operand);
         if !is_applicable {
             return None;
         }
-        let prefix = plan_operand(interface, create_planner(), operand).ok()?;
-        let suffix = plan_with_top_elements(interface, create_planner(), operand, count).ok()?;
+        let selection = Selection {
+            operand,
+            count,
+            group_size: length.div_ceil(MAX_LENGTH),
+        };
+        let prefix = plan_operand(interface, create_planner(), selection).ok()?;
+        let suffix = plan_with_top_elements(interface, create_planner(), selection).ok()?;
         let dimensions = Dimensions {
             cleared_bits: Default::default(),
-            shape: Shape::new(length, count, true)?,
+            shape: Shape::new(length.div_ceil(selection.group_size), count, true)?,
             total_bit_count: bit_count.max(1),
             first_stage_index: prefix.get_stage_count(),
             has_integer_result: true,

@@ -9,6 +9,8 @@ use crate::planner::{Planner, StagePlan};
 
 /// The total size of all vectors, which bounds the time and the traffic of a job.
 const MAX_TOTAL_BYTES: u64 = 16 << 30;
+/// The same for a plan with conversions, most of whose vectors are views of bit planes.
+const MAX_CONVERTED_TOTAL_BYTES: u64 = 32 << 30;
 const MAX_MULTIPLICATION_COUNT: u64 = 1 << 34;
 const MAX_TASK_COUNT: usize = 500_000;
 const MAX_WIRE_COUNT: usize = 1 << 23;
@@ -61,7 +63,10 @@ pub(super) fn check_tasks(planner: &Planner) -> Result<(), String> {
     check_limit(
         "bytes of vectors",
         planner.get_total_size_bytes(),
-        MAX_TOTAL_BYTES,
+        match planner.has_conversions() {
+            true => MAX_CONVERTED_TOTAL_BYTES,
+            false => MAX_TOTAL_BYTES,
+        },
     )?;
     check_limit(
         "multiplications in matrix products",

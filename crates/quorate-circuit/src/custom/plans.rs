@@ -5,6 +5,7 @@ use std::sync::Arc;
 use quorate_math::Field;
 
 use super::filtered::FilteredPlan;
+use super::limits::check_definition;
 use super::lowering::plan_stages;
 use super::program::Interface;
 use crate::ProgramError;
@@ -15,12 +16,9 @@ pub(super) const MIN_CONVERTED_COUNT: usize = 1 << 14;
 
 /// The stages for one mode of randomness. Clones are cheap.
 #[derive(Clone)]
-pub(super) struct Plan {
-    /// See [`Planner::with_conversions`].
-    min_converted_count: Option<usize>,
-    pub stages: Arc<StagePlan>,
-    /// Replaces `stages`.
-    pub filtered: Option<Arc<FilteredPlan>>,
+pub(super) enum Plan {
+    Plain(Arc<StagePlan>),
+    Filtered(Arc<FilteredPlan>),
 }
 
 /// The plans of a program that is within the limits with PRSS.
@@ -29,6 +27,8 @@ pub(super) struct Plans {
     /// It has no conversions, which need PRSS, and may therefore exceed the limits.
     pub dealt: Result<Plan, ProgramError>,
     pub prss: Plan,
+    /// See [`Planner::with_conversions`]. Without it, both plans are the same.
+    min_converted_count: Option<usize>,
 }
 
 impl Plan {
@@ -36,53 +36,82 @@ impl Plan {
         interface: &Interface,
         min_converted_count: Option<usize>,
     ) -> Result<Self, ProgramError> {
-        Ok(Self {
-            min_converted_count,
-            stages: Arc::new(plan_stages(
-                interface,
-                create_planner(interface, min_converted_count),
-            )?),
-            filtered: None,
-        })
+        let stages = plan_stages(interface, create_planner(interface, min_converted_count))?;
+        Ok(Self::Plain(Arc::new(stages)))
+    }
+
+    fn with_filter(interface: &Interface, min_converted_count: Option<usize>) -> Option<Self> {
+        let plan = FilteredPlan::new(interface, || create_planner(interface, min_converted_count))?;
+        Some(Self::Filtered(Arc::new(plan)))
+    }
+
+    pub fn get_filtered(&self) -> Option<&FilteredPlan> {
+        match self {
+            Self::Plain(_) => None,
+            Self::Filtered(plan) => Some(plan),
+        }
+    }
+
+    /// Returns the stages that end in the release.
+    pub fn get_last_stages(&self) -> &StagePlan {
+        match self {
+            Self::Plain(stages) => stages,
+            Self::Filtered(plan) => &plan.suffix,
+        }
     }
 
     pub fn count_stages(&self) -> usize {
-        (self.filtered.as_deref()).map_or(self.stages.get_stage_count(), FilteredPlan::count_stages)
-    }
-
-    fn to_filtered(&self, interface: &Interface) -> Option<Self> {
-        let plan = FilteredPlan::new(interface, || {
-            create_planner(interface, self.min_converted_count)
-        })?;
-        Some(Self {
-            filtered: Some(Arc::new(plan)),
-            ..self.clone()
-        })
+        (self.get_filtered()).map_or(
+            self.get_last_stages().get_stage_count(),
+            FilteredPlan::count_stages,
+        )
     }
 }
 
 impl Plans {
+    /// The plans have a filter only if the program exceeds the limits without one.
     pub fn new(interface: &Interface, min_converted_count: usize) -> Result<Self, ProgramError> {
+        check_definition(&interface.definition)?;
         let dealt = Plan::new(interface, None);
-        let is_short = |plan: &Plan| plan.stages.get_max_comparison_count() < min_converted_count;
-        let prss = match interface.field == Field::Binary || dealt.as_ref().is_ok_and(is_short) {
-            true => dealt.clone()?,
-            false => Plan::new(interface, Some(min_converted_count))
-                .or_else(|error| dealt.clone().map_err(|_| error))?,
+        let is_short =
+            |plan: &Plan| plan.get_last_stages().get_max_comparison_count() < min_converted_count;
+        let min_converted_count = (interface.field == Field::Prime
+            && !dealt.as_ref().is_ok_and(is_short))
+        .then_some(min_converted_count);
+        let prss = match min_converted_count {
+            None => dealt.clone(),
+            Some(_) => Plan::new(interface, min_converted_count)
+                .or_else(|error| dealt.clone().map_err(|_| error)),
         };
-        Ok(Self { dealt, prss })
+        match prss {
+            Ok(prss) => Ok(Self {
+                dealt,
+                prss,
+                min_converted_count,
+            }),
+            Err(error) => Self::with_filter(interface, min_converted_count, &dealt).ok_or(error),
+        }
     }
 
-    /// Returns the plans with a top-k that filters first. The dealers' bundles do not depend on the plan, so either
-    /// both have a filter or none has.
+    /// Returns the plans with a top-k that filters first.
     pub fn to_filtered(&self, interface: &Interface) -> Option<Self> {
-        let prss = self.prss.to_filtered(interface)?;
-        let dealt = match &self.dealt {
-            Ok(_) if self.has_one_plan() => Ok(prss.clone()),
-            Ok(plan) => Ok(plan.to_filtered(interface)?),
-            Err(error) => Err(error.clone()),
-        };
-        Some(Self { dealt, prss })
+        Self::with_filter(interface, self.min_converted_count, &self.dealt)
+    }
+
+    /// The dealers' bundles do not depend on the plan, so the filter must also replace a valid `plain_dealt`.
+    fn with_filter(
+        interface: &Interface,
+        min_converted_count: Option<usize>,
+        plain_dealt: &Result<Plan, ProgramError>,
+    ) -> Option<Self> {
+        let dealt = Plan::with_filter(interface, None);
+        let converted =
+            min_converted_count.and_then(|_| Plan::with_filter(interface, min_converted_count));
+        Some(Self {
+            prss: converted.or(dealt.clone())?,
+            dealt: dealt.map(Ok).or(plain_dealt.clone().err().map(Err))?,
+            min_converted_count,
+        })
     }
 
     pub fn get_plan(&self, is_dealt: bool) -> Result<&Plan, ProgramError> {
@@ -96,18 +125,16 @@ impl Plans {
         }
     }
 
-    /// Returns about the number of tasks of all plans.
+    /// Returns about the number of tasks of all plans. The prefix of a filter counts as much as its suffix.
     pub fn count_tasks(&self) -> usize {
-        let plans = [&self.prss]
-            .into_iter()
-            .chain(self.dealt.iter().filter(|_| !self.has_one_plan()));
-        plans
-            .map(|plan| plan.stages.get_task_count() << usize::from(plan.filtered.is_some()))
-            .sum()
-    }
-
-    fn has_one_plan(&self) -> bool {
-        self.prss.min_converted_count.is_none()
+        let dealt = self
+            .dealt
+            .iter()
+            .filter(|_| self.min_converted_count.is_some());
+        let count_tasks = |plan: &Plan| {
+            plan.get_last_stages().get_task_count() << usize::from(plan.get_filtered().is_some())
+        };
+        dealt.chain([&self.prss]).map(count_tasks).sum()
     }
 }
 

@@ -146,7 +146,7 @@ impl CustomProgram {
     /// Returns the size of the vectors of all stages with PRSS.
     pub fn get_vector_bytes(&self) -> u64 {
         (self.get_filtered_plan()).map_or(
-            self.plans.prss.stages.get_vector_bytes(),
+            self.plans.prss.get_last_stages().get_vector_bytes(),
             FilteredPlan::get_vector_bytes,
         )
     }
@@ -174,15 +174,11 @@ impl CustomProgram {
 
     /// Returns the filter with PRSS. That with dealt randomness differs only in its integer stages.
     pub(crate) fn get_filtered_plan(&self) -> Option<&FilteredPlan> {
-        self.plans.prss.filtered.as_deref()
+        self.plans.prss.get_filtered()
     }
 
     fn find_filtered_plan(&self, context: &ProgramContext) -> Option<&FilteredPlan> {
-        self.plans
-            .get_plan(context.is_dealt)
-            .ok()?
-            .filtered
-            .as_deref()
+        self.plans.get_plan(context.is_dealt).ok()?.get_filtered()
     }
 
     /// Builds the step after the stages whose outputs are `revealed`.
@@ -193,20 +189,20 @@ impl CustomProgram {
     ) -> Result<Step, ProgramError> {
         self.validate_context(context)?;
         let plan = self.plans.get_plan(context.is_dealt)?;
-        if let (Some(plan), Phase::Preparation) = (&plan.filtered, context.phase) {
+        if let (Some(plan), Phase::Preparation) = (plan.get_filtered(), context.phase) {
             return plan.build_step(context, revealed);
         }
         let tests = RangeTests::new(self, context);
         let Some(revealed) = tests.skip_outputs(revealed) else {
             let step = tests.build_step(self, revealed);
-            return match &plan.filtered {
+            return match plan.get_filtered() {
                 Some(plan) => plan.retain_preparation(context, step),
                 None => Ok(step),
             };
         };
-        match &plan.filtered {
+        match plan.get_filtered() {
             Some(plan) => plan.build_step(context, revealed),
-            None => Ok(plan.stages.build_step(context, revealed.len())),
+            None => Ok(plan.get_last_stages().build_step(context, revealed.len())),
         }
     }
 
@@ -214,8 +210,7 @@ impl CustomProgram {
     /// up to 0.3.0. It depends neither on the banks nor on revealed values.
     pub fn build_unconverted_release(&self) -> Option<Release> {
         let plan = self.plans.dealt.as_ref().ok()?;
-        let stages = (plan.filtered.as_ref()).map_or(&*plan.stages, |filtered| &filtered.suffix);
-        Some(stages.build_release(&ProgramContext::with_banks(0, [])))
+        Some((plan.get_last_stages()).build_release(&ProgramContext::with_banks(0, [])))
     }
 
     /// See [`crate::Program::needs_dealers`].
@@ -245,9 +240,9 @@ impl CustomProgram {
     ) -> Result<CostEstimate, ProgramError> {
         self.validate_context(context)?;
         let plan = self.plans.get_plan(context.is_dealt)?;
-        match &plan.filtered {
+        match plan.get_filtered() {
             Some(plan) => plan.estimate_cost(context),
-            None => Ok(plan.stages.compute_cost(context)),
+            None => Ok(plan.get_last_stages().compute_cost(context)),
         }
     }
 

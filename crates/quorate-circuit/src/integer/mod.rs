@@ -5,6 +5,7 @@
 mod arithmetic;
 mod counting;
 mod division;
+mod groups;
 mod long_division;
 mod masking;
 mod merge_network;
@@ -24,6 +25,7 @@ use crate::stage::{NodeId, Term};
 
 pub(crate) use arithmetic::{MAX_DIFFERENCE, MAX_SPAN};
 pub(crate) use division::{Division, MAX_ARRAY_DIVISOR, MAX_DIVIDEND};
+pub(crate) use groups::Groups;
 pub(crate) use planes::{PlaneFormat, Planes};
 pub(crate) use range_test::test_outside_range;
 pub(crate) use ranking::MAX_RANKED_COUNT;

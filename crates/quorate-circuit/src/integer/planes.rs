@@ -15,6 +15,9 @@ const MAX_BIT_COUNT: usize = 60;
 /// The depth of a comparison or an addition of up to 64 bits, and of a product with its result.
 pub(super) const STEP_LAYER_COUNT: usize = 8;
 
+/// A function of flags, and of the planes of two operands that have one format.
+type AlignedRecipe = fn(&mut Builder, &[NodeId], PlaneFormat, [Vec<NodeId>; 2]) -> Vec<NodeId>;
+
 /// Integers as bit planes, the least significant first.
 #[derive(Clone)]
 pub(crate) struct Planes {
@@ -243,7 +246,7 @@ impl Planner {
         flags: &[Vector],
         operands: [&Planes; 2],
         result_count: usize,
-        recipe: fn(&mut Builder, &[NodeId], PlaneFormat, [Vec<NodeId>; 2]) -> Vec<NodeId>,
+        recipe: AlignedRecipe,
     ) -> Vec<Vector> {
         let [left, right] = operands.map(Planes::get_format);
         let format = left.merge_with(right);

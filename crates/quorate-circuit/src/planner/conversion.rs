@@ -42,6 +42,11 @@ impl Planner {
         }
     }
 
+    /// Returns whether any operation so far runs on bits.
+    pub fn has_conversions(&self) -> bool {
+        (self.min_converted_count).is_some_and(|min_count| self.max_comparison_count >= min_count)
+    }
+
     /// Returns whether an operation runs on bits, if it takes `comparison_count` comparisons in the prime field.
     pub fn should_convert(&mut self, comparison_count: usize) -> bool {
         self.max_comparison_count = self.max_comparison_count.max(comparison_count);

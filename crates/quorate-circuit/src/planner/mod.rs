@@ -52,14 +52,6 @@ impl Vector {
     pub fn get_variable(self) -> VariableId {
         VariableId(self.index as u32)
     }
-
-    fn get_size_bytes(self) -> u64 {
-        get_size_bytes(self.field, self.length)
-    }
-}
-
-fn get_size_bytes(field: Field, length: usize) -> u64 {
-    (length * field.get_element_size_bytes()) as u64 + VECTOR_OVERHEAD_BYTES
 }
 
 /// An estimate of what a task adds to a stage. It affects only the boundaries and the limits.
@@ -282,8 +274,10 @@ impl Planner {
             .collect();
         let vectors = || operands.iter().chain(&results);
         let first_length = vectors().next().map_or(0, |vector| vector.length);
-        let size_bytes = vectors().map(|vector| vector.get_size_bytes()).sum::<u64>()
-            + cost.intermediate_count as u64 * get_size_bytes(field, first_length);
+        let size_bytes = vectors()
+            .map(|vector| self.get_size_bytes(vector.field, vector.length))
+            .sum::<u64>()
+            + cost.intermediate_count as u64 * self.get_size_bytes(field, first_length);
         let node_count =
             operands.len() + results.len() + cost.intermediate_count + cost.slice_count;
         self.multiplication_count += cost.multiplication_count;
@@ -301,6 +295,13 @@ impl Planner {
             recipe,
         });
         results
+    }
+
+    /// Converted bits have PRSS shares, which take half a byte.
+    fn get_size_bytes(&self, field: Field, length: usize) -> u64 {
+        let size_bytes =
+            (length * field.get_element_size_bytes()) >> usize::from(field != self.field);
+        size_bytes as u64 + VECTOR_OVERHEAD_BYTES
     }
 
     fn find_phase(&self, operands: &[Vector]) -> usize {
@@ -345,7 +346,7 @@ impl Planner {
             is_concatenation: false,
             phase: self.find_phase(operands),
             layer_count: 0,
-            size_bytes: result.get_size_bytes(),
+            size_bytes: self.get_size_bytes(result.field, result.length),
             description_bytes: operands.len().max(1) as u64 * NODE_BYTES,
             recipe,
         });

@@ -13,9 +13,6 @@ const MAX_STAGE_LAYER_COUNT: usize = 25;
 /// The total size of the tasks of a stage, unless one task alone exceeds it.
 const MAX_STAGE_BYTES: u64 = 96 << 20;
 
-/// The same for the binary stages of a plan with conversions, whose PRSS shares take half a byte per bit.
-const MAX_CONVERTED_STAGE_BYTES: u64 = 2 * MAX_STAGE_BYTES;
-
 /// The stages of a circuit.
 pub(crate) struct StagePlan {
     planner: Planner,
@@ -302,13 +299,9 @@ impl StagePlan {
                     && task.layer_count > 0
                     && layer + task.layer_count > MAX_STAGE_LAYER_COUNT;
                 let field = task.results[0].field;
-                let max_bytes = match field == self.planner.field {
-                    true => MAX_STAGE_BYTES,
-                    false => MAX_CONVERTED_STAGE_BYTES,
-                };
                 if stage_bytes > 0
                     && (is_too_deep
-                        || stage_bytes + task.size_bytes > max_bytes
+                        || stage_bytes + task.size_bytes > MAX_STAGE_BYTES
                         || field != self.stage_fields[stage])
                 {
                     self.stage_fields.push(field);

@@ -183,13 +183,18 @@ fn a_program_over_a_million_values_is_small_and_its_stages_are_bounded() -> Test
     let is_breached = builder.test_greater(totals, limit)?;
     let program = example.build_program(&[is_breached])?;
     assert!(program.to_json().len() < 1000);
-    let (stage_count, program) = (program.count_stages(true)?, Program::Custom(program));
-    for stage_index in 0..stage_count {
-        let revealed = vec![bytes::Bytes::new(); stage_index];
-        let step = program.build_step(&create_context(vec![0, 1, 2]), &revealed)?;
-        assert!(
-            matches!(step, quorate_circuit::stage::Step::Stage(stage) if ScheduledStage::from(stage.clone()).estimate_memory_bytes(BitShares::Subfield) < 256 << 20)
-        );
+    for is_dealt in [false, true] {
+        let context = quorate_circuit::ProgramContext {
+            is_dealt,
+            ..create_context(vec![0, 1, 2])
+        };
+        for stage_index in 0..program.count_stages(is_dealt)? {
+            let revealed = vec![bytes::Bytes::new(); stage_index];
+            let step = Program::Custom(program.clone()).build_step(&context, &revealed)?;
+            assert!(
+                matches!(step, quorate_circuit::stage::Step::Stage(stage) if ScheduledStage::from(stage.clone()).estimate_memory_bytes(BitShares::Subfield) < 256 << 20)
+            );
+        }
     }
     Ok(())
 }

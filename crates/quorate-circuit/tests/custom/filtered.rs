@@ -6,7 +6,7 @@ use bytes::Bytes;
 use quorate_circuit::cleartext::CleartextEvaluator;
 use quorate_circuit::custom::{Array, generate_input, generate_program};
 use quorate_circuit::stage::{InputSource, Step};
-use quorate_circuit::{Phase, Program, ProgramContext, ProgramError};
+use quorate_circuit::{Phase, Program, ProgramContext, ProgramError, evaluate_cleartext};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -113,7 +113,7 @@ fn random_programs_that_can_filter_agree_with_the_reference() -> TestResult {
 }
 
 #[test]
-fn two_operands_a_compared_operand_and_a_large_count_keep_the_radix_select() -> TestResult {
+fn only_two_operands_or_a_large_count_keep_the_radix_select() -> TestResult {
     let (mut example, values) = create_example(2000, 1 << 20, 1)?;
     let squares = example.builder.multiply_arrays(values, values)?;
     let is_greater = example.builder.test_greater(squares, values)?;
@@ -186,5 +186,36 @@ fn the_top_200_of_40000_take_half_the_rounds_and_a_twentieth_of_the_bytes() -> T
         prepared.round_count <= 20 && prepared.opened_bytes < 1_400_000,
         "{prepared:?}"
     );
+    Ok(())
+}
+
+/// Most values are equal, so the order of the groups and of their elements decides. The last group is padded.
+#[test]
+#[ignore = "second tier"]
+fn a_long_vector_filters_the_maxima_of_its_groups() -> TestResult {
+    let mut values = vec![-1; 500_001];
+    for index in (0..values.len()).step_by(10_000) {
+        values[index] = index as i64 % 3;
+        values[index.saturating_sub(1)] = 1;
+    }
+    for count in [60, 600] {
+        let mut example = Example::new();
+        let input = example.add_input(&[values.len()], &values)?;
+        let outputs: [Array; 2] = example.builder.find_top_k(input, count)?.into();
+        let program = (example.build_program(&outputs)?.to_filtered()).ok_or("it cannot filter")?;
+        let parts = program.encode_input(0, &program.flatten_input(0, &example.arrays)?)?;
+        let context = ProgramContext {
+            is_dealt: false,
+            dealers: vec![1],
+            ..create_context(vec![0])
+        };
+        let views = evaluate_cleartext(
+            &Program::Custom(program.clone()),
+            &context,
+            &[(0, parts)].into(),
+        )?;
+        let expected = program.evaluate_outputs(&[(0, example.arrays)].into());
+        assert_eq!(program.decode_output(0, &views[0]), expected);
+    }
     Ok(())
 }

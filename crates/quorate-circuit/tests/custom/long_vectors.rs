@@ -5,7 +5,7 @@ use quorate_math::SharingParameters;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use crate::{Array, Example, TestResult};
+use crate::{Array, BANKS, Example, Input, TestResult};
 
 /// Declares an input of `bit_count` bits, in which both bounds occur.
 fn add_random_input(example: &mut Example, shape: &[usize], bit_count: usize) -> TestResult<Array> {
@@ -111,5 +111,16 @@ fn square_roots_are_exact_around_squares_up_to_the_limit() -> TestResult {
             );
         }
     }
+    Ok(())
+}
+
+#[test]
+fn a_top_k_that_is_within_the_limits_only_with_its_filter_is_accepted() -> TestResult {
+    let mut example = Example::new();
+    let input = Input::new("values", [4_000_000], 0..=1 << 50).with_bank(BANKS[0]);
+    let values = example.builder.declare_input(input)?;
+    let (_, indices) = example.builder.find_top_k(values, 200)?;
+    let cost = count_cost(&example, &[indices])?;
+    assert!(cost.opened_bytes < 250 * 4_000_000, "{cost:?}");
     Ok(())
 }

@@ -101,7 +101,7 @@ fn a_program_that_costs_too_much_is_refused() -> TestResult {
         "with dealt randomness, operation 3 (equal): the program needs",
     );
     let mut result = is_less;
-    for _ in 0..8 {
+    for _ in 0..16 {
         let sums = example.builder.add_arrays(result, row)?;
         result = example.builder.test_less(sums, column)?;
     }

@@ -221,10 +221,11 @@ impl JobParameters {
         specification.validate_fields(roster)?;
         let validated = specification.decode_program(roster, &program)?;
         if let Program::Custom(program) = &validated {
-            program.count_stages(roster.get_parameters().is_dealt)?;
+            let filtered = program.to_filtered();
+            (filtered.as_ref().unwrap_or(program))
+                .count_stages(roster.get_parameters().is_dealt)?;
+            specification.is_filtered_first = filtered.is_some();
         }
-        specification.is_filtered_first =
-            matches!(&validated, Program::Custom(program) if program.to_filtered().is_some());
         Ok((
             specification,
             validated,

@@ -138,7 +138,7 @@ impl StageBackend {
                 let label = self.checkpoint.variables[&summand.variable].label;
                 let factor = (self.randomness).write_mask_summand(
                     label,
-                    summand.group_index,
+                    summand,
                     &mut integers,
                     &mut witness,
                 );

@@ -5,7 +5,7 @@ use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
 use quorate_circuit::machine::{BitShares, Buffer};
-use quorate_circuit::stage::RandomVector;
+use quorate_circuit::stage::{MaskSummand, RandomVector};
 use quorate_math::{Field, PrssKeys, Subset};
 use quorate_types::ids::{Attempt, PartyId, PlanDigest, encode_value};
 
@@ -260,22 +260,22 @@ impl JobRandomness {
         }
     }
 
-    /// Overwrites `integers` with a summand of the mask with `label`, and returns the factor of
+    /// Overwrites `integers` with `summand` of the mask with `label`, and returns the factor of
     /// [`PrssKeys::fill_summand`].
     ///
-    /// A corrupted key or label would give the shares and their check the same wrong summand. So `witness` gets
-    /// degree-t shares from the same keys and label, for the degree check.
+    /// A corrupted key, label or parameter would give the shares and their check the same wrong bits. So `witness`
+    /// depends on all of them, for the degree check.
     pub(super) fn write_mask_summand(
         &self,
         label: Label,
-        group_index: usize,
+        summand: MaskSummand,
         integers: &mut [u8],
         witness: &mut [u8],
     ) -> u64 {
         let keys = derive_attempt_keys(self.source.get_plan_keys(), label.attempt);
         let stream = label.to_stream(Purpose::OpeningMask);
-        let factor = keys.fill_summand(group_index, stream, integers);
-        keys.fill_random_elements(Field::Binary, stream, 0, witness);
+        let factor = keys.fill_summand(summand.group_index, stream, integers, witness);
+        Field::Binary.add_vector(witness, &(summand.first_bit as u64).to_le_bytes());
         factor
     }
 

@@ -280,3 +280,29 @@ fn a_summand_from_a_wrong_label_fails_the_check() {
         Err(CheckError::Degree)
     );
 }
+
+/// Flips one bit of the `group_index` of each first summand at the first party, for its shares and for their check.
+struct WrongGroup;
+
+impl Hooks for WrongGroup {
+    fn get_stage(&self, party: usize, stage: &Arc<Stage>) -> Arc<Stage> {
+        let mut stage = Stage::clone(stage);
+        for node in &mut stage.nodes {
+            if let (0, Operation::MaskSummand(summand)) = (party, &mut node.operation) {
+                summand.group_index |= 1;
+            }
+        }
+        stage.into()
+    }
+}
+
+/// The first party is the only member of group 0, so the summand opens to zero, which consists of valid bits.
+#[test]
+fn a_summand_of_another_group_fails_the_check() {
+    let (program, inputs) = build_comparison_job(&[3; 64]);
+    let rng = &mut ChaCha8Rng::seed_from_u64(1);
+    assert_eq!(
+        run_program(&program, &inputs, 3, &WrongGroup, rng),
+        Err(CheckError::Degree)
+    );
+}

@@ -12,12 +12,23 @@ pub(super) fn list_seed_subsets(parameters: SharingParameters) -> Vec<Subset> {
         return Vec::new();
     }
     let parties = Subset::from_members(0..party_count);
-    let to_subset = |holders: u16| Subset(parties.0 & !holders);
-    match find_covering(party_count, threshold) {
-        Some(holder_sets) => holder_sets.iter().copied().map(to_subset).collect(),
-        None => (0..=threshold)
-            .map(|index| to_subset(((1 << holder_count) - 1) << (index * holder_count)))
-            .collect(),
+    let groups = Subset::list_holder_groups(party_count, threshold).into_iter();
+    groups
+        .map(|holders| Subset(parties.0 & !holders.0))
+        .collect()
+}
+
+impl Subset {
+    /// Returns few groups of n-2t parties, such that any t parties are disjoint from one of them. The members of a
+    /// group can share any value that they all know with degree 2t. The sizes must allow PRSS.
+    pub fn list_holder_groups(party_count: usize, threshold: usize) -> Vec<Self> {
+        let size = party_count.saturating_sub(2 * threshold).max(1);
+        match find_covering(party_count, threshold) {
+            Some(groups) => groups.iter().copied().map(Self).collect(),
+            None => (0..=threshold)
+                .map(|index| Self::from_members(index * size..(index + 1) * size))
+                .collect(),
+        }
     }
 }
 

@@ -203,20 +203,31 @@ impl PrssKeys {
     /// group of [`Subset::list_holder_groups`] with `group_index`. The summands of all groups add up to the secrets.
     ///
     /// Returns the factor that turns a bit of the summand into this party's share of it, which has degree 2t in the
-    /// binary field. It is zero outside the group.
-    pub fn fill_summand(&self, group_index: usize, stream: u64, output: &mut [u8]) -> u64 {
-        let party_count = self.parameters.party_count;
+    /// binary field. It is zero outside the group. No degree check covers that share, so `witness` gets shares
+    /// of degree t that depend on the same keys, stream, groups and party.
+    pub fn fill_summand(
+        &self,
+        group_index: usize,
+        stream: u64,
+        output: &mut [u8],
+        witness: &mut [u8],
+    ) -> u64 {
+        let (party_count, party) = (self.parameters.party_count, self.party);
         let groups = Subset::list_holder_groups(party_count, self.parameters.threshold);
         output.fill(0);
         let group = groups[group_index];
-        if group.contains(self.party) {
+        if group.contains(party) {
             let keys = self.random.select_summand_keys(|subset| {
                 groups.iter().position(|group| group.0 & subset.0 == 0) == Some(group_index)
             });
             keys.add_elements(Field::Prime, stream, 0, output);
         }
         let others = Subset::from_members((0..party_count).filter(|&party| !group.contains(party)));
-        let point = Field::Binary.get_evaluation_point(ShareIndex(self.party));
+        let point = Field::Binary.get_evaluation_point(ShareIndex(party));
+        let groups_sum: usize = groups.iter().map(|group| usize::from(group.0)).sum();
+        let offset = (groups_sum << u16::BITS | usize::from(others.0)) * witness.len();
+        self.fill_random_elements(Field::Binary, stream, offset, witness);
+        Field::Binary.add_scalar(witness, point);
         others.compute_random_coefficient(Field::Binary, point)
     }
 
@@ -325,10 +336,10 @@ mod tests {
                 .enumerate()
             {
                 let mut summands = vec![[0; 16]; party_count];
-                let factors = Vec::from_iter(
-                    (keys.iter().zip(&mut summands))
-                        .map(|(keys, summand)| [keys.fill_summand(index, 7, summand) as u8]),
-                );
+                let factors =
+                    Vec::from_iter((keys.iter().zip(&mut summands)).map(|(keys, summand)| {
+                        [keys.fill_summand(index, 7, summand, &mut [0; 8]) as u8]
+                    }));
                 let shares = Vec::from_iter(
                     (0..)
                         .map(ShareIndex)

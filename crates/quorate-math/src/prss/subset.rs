@@ -29,50 +29,6 @@ impl Subset {
         (0..16).filter(move |&party| self.contains(party))
     }
 
-    /// Returns few groups of n-2t parties, such that every t-subset is disjoint from one of them. The members of
-    /// that group all hold the subset's key, and can share any function of it with degree 2t.
-    ///
-    /// The complements of the groups are a covering design. Panics unless the sizes allow PRSS.
-    pub fn list_holder_groups(party_count: usize, threshold: usize) -> Vec<Self> {
-        let size = party_count.saturating_sub(2 * threshold).max(1);
-        let groups: &[u16] = match (party_count, threshold) {
-            (7, 2) => &[0xe, 0x13, 0x15, 0x64, 0x68],
-            (8, 2) => &[0x35, 0x53, 0x66, 0x8b, 0xac, 0xd8],
-            (9, 3) => &[0xb, 0x70, 0x86, 0x8c, 0x114, 0x160, 0x190],
-            (10, 3) => &[
-                0x1b, 0x66, 0x71, 0x12c, 0x14a, 0x194, 0x289, 0x2a2, 0x2d0, 0x305,
-            ],
-            (11, 3) => &[
-                0xad, 0xd3, 0x174, 0x26a, 0x307, 0x398, 0x41e, 0x549, 0x5a2, 0x631, 0x6c4,
-            ],
-            (12, 3) => &[
-                0x1dc, 0x2d3, 0x30f, 0x45e, 0x4ad, 0x571, 0x7a2, 0x837, 0x9c3, 0xae4, 0xb38, 0xc9a,
-                0xd46, 0xe49, 0xf14,
-            ],
-            (11, 4) => &[0x13, 0xa4, 0x109, 0x118, 0x211, 0x242, 0x444, 0x460, 0x602],
-            (12, 4) => &[
-                0x93, 0xe1, 0x131, 0x1a2, 0x1d0, 0x238, 0x309, 0x40d, 0x41c, 0x644, 0x846, 0xa84,
-                0xc48, 0xe02,
-            ],
-            (13, 4) => &[
-                0x155, 0x21b, 0x2c5, 0x3a1, 0x3d0, 0x496, 0x568, 0x84e, 0x8a3, 0xb14, 0xc25, 0xcd0,
-                0xf02, 0x10b8, 0x1126, 0x1443, 0x160c, 0x1909, 0x1a60,
-            ],
-            (13, 5) => &[
-                0x7, 0x141, 0x1c0, 0x218, 0x428, 0x430, 0x818, 0xa20, 0xe00, 0x1006, 0x1081,
-            ],
-            _ => {
-                assert!(
-                    (threshold + 1) * size <= party_count.max(2 * threshold + 1),
-                    "party_count {party_count} and threshold {threshold} have no holder groups"
-                );
-                let build_group = |index| Self::from_members(index * size..(index + 1) * size);
-                return (0..=threshold).map(build_group).collect();
-            }
-        };
-        groups.iter().copied().map(Self).collect()
-    }
-
     /// Evaluates at `point` the polynomial that weights this t-subset's keystream in a random
     /// sharing.
     ///

@@ -14,8 +14,11 @@ const MAX_READ_CELL_COUNT: usize = 1 << 24;
 /// A shorter list counts as this long, which also bounds the number of columns.
 const MIN_COUNTED_ROW_COUNT: usize = 1 << 16;
 
-/// The files of inputs by ID, and lists, have amounts in hundredths.
-const MAX_DECIMAL_PLACE_COUNT: u8 = 2;
+/// The files of inputs by ID have amounts in hundredths.
+const MAX_INPUT_PLACE_COUNT: u8 = 2;
+
+/// A column of the list may hold rates and probabilities. Its numbers have up to 17 digits.
+const MAX_COLUMN_PLACE_COUNT: u8 = 12;
 
 /// How the arrays of a program's first operations depend on the list. It is empty without a declaration.
 #[derive(Clone, Debug, Default)]
@@ -367,7 +370,7 @@ fn validate_input(input: &Input) -> Result<(), String> {
     check_condition((input.minimum..=input.maximum).contains(&0), || {
         "the range must include 0, the amount of a counterparty that a bank omits".into()
     })?;
-    validate_notation(input.notation)
+    validate_notation(input.notation, MAX_INPUT_PLACE_COUNT)
 }
 
 fn validate_column(column: &ListColumn) -> Result<(), String> {
@@ -378,12 +381,15 @@ fn validate_column(column: &ListColumn) -> Result<(), String> {
             column.minimum, column.maximum
         )
     })?;
-    validate_notation(Notation::Decimal(column.decimal_place_count))
+    validate_notation(
+        Notation::Decimal(column.decimal_place_count),
+        MAX_COLUMN_PLACE_COUNT,
+    )
 }
 
-fn validate_notation(notation: Notation) -> Result<(), String> {
+fn validate_notation(notation: Notation, max_place_count: u8) -> Result<(), String> {
     check_condition(
-        matches!(notation, Notation::Decimal(..=MAX_DECIMAL_PLACE_COUNT)),
-        || format!("expected at most {MAX_DECIMAL_PLACE_COUNT} decimal places"),
+        matches!(notation, Notation::Decimal(count) if count <= max_place_count),
+        || format!("expected at most {max_place_count} decimal places"),
     )
 }

@@ -56,7 +56,7 @@ pub struct ListColumn {
     pub minimum: i64,
     /// The largest allowed element.
     pub maximum: i64,
-    /// At most 2. With 2, the cell `12.50` is the element 1250.
+    /// At most 12. With 2, the cell `12.50` is the element 1250.
     pub decimal_place_count: u8,
 }
 

@@ -9,12 +9,12 @@ use quorate_math::Field;
 
 use super::boolean_lowering::apply_circuit;
 use super::filtered::list_dependencies;
-use super::limits::{check_definition, check_stages, check_tasks};
+use super::limits::{check_stages, check_tasks};
 use super::program::Interface;
 use super::shape::{MatrixProductShape, count_elements, list_axes, list_broadcast_axes};
 use super::{Array, ArrayType, BinaryOperator, BooleanCircuit, Input, Operation, Reduction};
 use crate::ProgramError;
-use crate::integer::{Division, Planes, Rows, encode_integer};
+use crate::integer::{Division, Groups, Planes, Rows, encode_integer};
 use crate::planner::{Planner, StagePlan, Vector};
 use crate::report::RowMap;
 use crate::stage::{InputId, VariableId};
@@ -24,40 +24,67 @@ pub(super) fn plan_stages(
     interface: &Interface,
     planner: Planner,
 ) -> Result<StagePlan, ProgramError> {
-    check_definition(&interface.definition)?;
     let mut lowering = Lowering::new(interface, planner);
     lowering.lower_operations(interface.types.len())?;
     lowering.plan_outputs()
 }
 
-/// Plans stages whose one view is `operand` minus its least possible element.
+/// A top-k that [`super::filtered`] runs between two plans.
+#[derive(Clone, Copy)]
+pub(super) struct Selection {
+    pub operand: Array,
+    pub count: usize,
+    /// The filter ranks the maxima of groups of this many consecutive elements.
+    pub group_size: usize,
+}
+
+/// Plans stages whose one view is what the filter of `selection` ranks, minus the least possible element.
 pub(super) fn plan_operand(
     interface: &Interface,
     planner: Planner,
-    operand: Array,
+    selection: Selection,
 ) -> Result<StagePlan, ProgramError> {
     let mut lowering = Lowering::new(interface, planner);
-    lowering.lower_operations(operand.0 + 1)?;
-    let summands = [(1, lowering.vectors[operand.0])];
-    let view = (lowering.planner).combine_vectors(&summands, -interface.types[operand.0].minimum);
+    lowering.lower_operations(selection.operand.0 + 1)?;
+    let groups = lowering.get_groups(selection);
+    let (planner, [low, high]) = (&mut lowering.planner, groups.range);
+    let mut values = groups.values;
+    if groups.group_size > 1 {
+        let rows = planner.arrange_groups(groups);
+        let length = rows.length / groups.group_size;
+        values = reduce_rows(
+            planner,
+            BinaryOperator::Maximum,
+            rows,
+            length,
+            high.abs_diff(low),
+        );
+    }
+    let view = planner.combine_vectors(&[(1, values)], -low);
     lowering.plan_views(vec![vec![view]])
 }
 
-/// Like [`plan_stages`], without a selection among `operand`. The parameter of the plan has the `count`
-/// largest elements of the view of [`plan_operand`] in descending order, and then their indices.
+/// Like [`plan_stages`], without the filter of `selection`. The parameter of the plan has the largest elements of the
+/// view of [`plan_operand`] in descending order, and then their indices.
 pub(super) fn plan_with_top_elements(
     interface: &Interface,
     planner: Planner,
-    operand: Array,
-    count: usize,
+    selection: Selection,
 ) -> Result<StagePlan, ProgramError> {
-    let mut lowering = Lowering::new(interface, planner);
+    let (mut lowering, Selection { operand, count, .. }) =
+        (Lowering::new(interface, planner), selection);
     let planner = &mut lowering.planner;
     let parameter = planner.add_parameter(2 * count);
     let [values, indices] =
         [0, count].map(|start| planner.slice_vector(parameter, start..start + count));
     let values = planner.combine_vectors(&[(1, values)], interface.types[operand.0].minimum);
-    lowering.top_elements = Some((operand, [values, indices]));
+    let mut top_elements = [values, indices];
+    lowering.lower_operations(operand.0 + 1)?;
+    if selection.group_size > 1 {
+        let groups = lowering.get_groups(selection);
+        top_elements = lowering.planner.sort_top_groups(groups, indices);
+    }
+    lowering.top_elements = Some((operand, top_elements));
     lowering.lower_operations(interface.types.len())?;
     lowering.plan_outputs()
 }
@@ -101,9 +128,19 @@ impl<'a> Lowering<'a> {
         }
     }
 
+    fn get_groups(&self, selection: Selection) -> Groups {
+        Groups {
+            values: self.vectors[selection.operand.0],
+            range: self.get_type(selection.operand).get_range(),
+            group_size: selection.group_size,
+        }
+    }
+
+    /// Lowers those of the first `count` operations that have no vector yet.
     fn lower_operations(&mut self, count: usize) -> Result<(), ProgramError> {
         let interface = self.interface;
-        for (index, operation) in interface.definition.operations[..count].iter().enumerate() {
+        for index in self.vectors.len()..count {
+            let operation = &interface.definition.operations[index];
             let vector = self.lower_operation(operation, &interface.types[index].shape);
             self.vectors.push(vector);
             check_tasks(&self.planner).map_err(|cause| operation.build_error(index, cause))?;
@@ -425,7 +462,7 @@ impl<'a> Lowering<'a> {
             (Reduction::Minimum, _) => BinaryOperator::Minimum,
             (Reduction::Maximum, _) => BinaryOperator::Maximum,
         };
-        let mut rows = arrange_rows(operand);
+        let rows = arrange_rows(operand);
         if count > 1 && self.planner.should_convert(rows.length - length) {
             let rows = Rows {
                 values: self.planner.transpose_matrix(rows, count),
@@ -436,14 +473,7 @@ impl<'a> Lowering<'a> {
             return self.planner.select_ranks(rows, &[rank]);
         }
         let max_difference = operand_type.get_max_difference(operand_type);
-        while rows.length > length {
-            let half = rows.length / length / 2 * length;
-            let [left, right, unpaired] = [0..half, half..2 * half, 2 * half..rows.length]
-                .map(|range| self.planner.slice_vector(rows, range));
-            let winners = apply_operator(&mut self.planner, operator, left, right, max_difference);
-            rows = self.planner.concatenate_vectors(&[winners, unpaired]);
-        }
-        rows
+        reduce_rows(&mut self.planner, operator, rows, length, max_difference)
     }
 
     fn sort_largest(&mut self, operand: Array, count: usize) -> [Vector; 2] {
@@ -541,6 +571,24 @@ impl<'a> Lowering<'a> {
         self.planner
             .transpose_matrix(outputs, outputs.length / instance_count)
     }
+}
+
+/// Combines the `rows` of `length` elements pairwise, by a minimum or a maximum.
+fn reduce_rows(
+    planner: &mut Planner,
+    operator: BinaryOperator,
+    mut rows: Vector,
+    length: usize,
+    max_difference: u64,
+) -> Vector {
+    while rows.length > length {
+        let half = rows.length / length / 2 * length;
+        let [left, right, unpaired] = [0..half, half..2 * half, 2 * half..rows.length]
+            .map(|range| planner.slice_vector(rows, range));
+        let winners = apply_operator(planner, operator, left, right, max_difference);
+        rows = planner.concatenate_vectors(&[winners, unpaired]);
+    }
+    rows
 }
 
 fn apply_operator(

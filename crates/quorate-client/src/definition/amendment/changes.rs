@@ -279,6 +279,7 @@ fn restore_definition(
         filter: report.filter.iter().cloned().collect(),
         group_by: report.group_column.clone(),
         above: report.limit_column.clone(),
+        extra_place_count: 0,
         rank_by: report.parameters.breach_order,
         recipients: list_current_names(roster, members, "reports", &subject)?,
     })
