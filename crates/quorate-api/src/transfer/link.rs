@@ -34,6 +34,7 @@ const MIN_WINDOW_BYTES: u64 = 64 << 10;
 const UNMEASURED_WINDOW_BYTES: u64 = 4 << 20;
 const MIN_RANGE_BYTES: u64 = 8 << 10;
 const MAX_RANGE_BYTES: u64 = 512 << 10;
+const PACING_GAIN: f64 = 1.25;
 const MAX_DELIVERY_COUNT: usize = 128;
 
 /// What the owner of a [`super::Sender`] knows about the other parties.
@@ -123,8 +124,8 @@ struct Estimate {
     is_fast: bool,
     /// Whether a needed range has waited in a queue since the rate was last above [`SLOW_RATE`].
     has_queue: bool,
-    /// Whether the last range has waited for much longer than [`RELAY_QUEUE_DELAY`].
-    has_long_queue: bool,
+    /// How long the last answered range has waited.
+    last_delay: Duration,
     /// When the link has carried all ranges, at its rate.
     drained_at: Timestamp,
 }
@@ -205,17 +206,23 @@ impl Link {
         parties.map(|party| self.get_in_flight_bytes(party)).sum()
     }
 
-    /// Returns whether a further range may leave for `relay`, behind `in_flight_bytes`. While answers are late, ranges
-    /// continue at the measured rate.
-    pub(super) fn has_room(&self, now: Timestamp, relay: PartyId, in_flight_bytes: u64) -> bool {
-        let is_paced = self.is_slow()
-            && !self.estimate.has_long_queue
-            && self.estimate.drained_at < now + 2 * TICK_INTERVAL
+    /// Returns whether a further range may leave for `relay`, behind `in_flight_bytes`.
+    ///
+    /// A slow link is paced, because TCP sends at once what a fast link once allowed, and a burst would overflow the queue.
+    /// While answers are late, its ranges continue.
+    pub(super) fn has_room(&self, relay: PartyId, in_flight_bytes: u64) -> bool {
+        let has_window = !self.late_parties.contains(relay)
+            && in_flight_bytes < self.compute_relay_window(relay);
+        let may_continue = self.estimate.last_delay
+            < 2 * (RELAY_QUEUE_DELAY + self.peers.queueing_delay)
             && self.get_in_flight_bytes(relay)
                 < self.compute_capacity(self.get_round_trip_time(relay) + QUERY_INTERVAL);
-        is_paced
-            || (!self.late_parties.contains(relay)
-                && in_flight_bytes < self.compute_relay_window(relay))
+        has_window || (self.is_slow() && may_continue)
+    }
+
+    /// Returns whether a slow link has enough to carry for the next ticks.
+    pub(super) fn is_paused(&self, now: Timestamp) -> bool {
+        self.is_slow() && self.estimate.drained_at > now + 2 * TICK_INTERVAL
     }
 
     /// Returns the window for an upload to `relay`. It grows by at most a factor of three per round trip.
@@ -275,8 +282,15 @@ impl Link {
     ) {
         if size_bytes > 0 {
             self.active_at = now;
+            // The rate is a lower bound, so the link gets more while its queue is short.
+            let gain = match self.estimate.last_delay
+                < RELAY_QUEUE_DELAY / 2 + 2 * self.peers.queueing_delay
+            {
+                true => PACING_GAIN,
+                false => 1.0,
+            };
             let duration =
-                Duration::from_secs_f64(size_bytes as f64 / self.get_rate().max(MIN_RATE));
+                Duration::from_secs_f64(size_bytes as f64 / (gain * self.get_rate()).max(MIN_RATE));
             let drained_at = &mut self.estimate.drained_at;
             *drained_at = (*drained_at).clamp(now, now + RELAY_QUEUE_DELAY) + duration;
         }
@@ -329,8 +343,7 @@ impl Link {
         self.classify_party(now, party);
         if size_bytes > 0 {
             let delay = delay.max(u32::from(is_outdated) * RELAY_QUEUE_DELAY / 2);
-            self.estimate.has_long_queue =
-                delay > 2 * (RELAY_QUEUE_DELAY + self.peers.queueing_delay);
+            self.estimate.last_delay = delay;
             let has_waited = delay > RELAY_QUEUE_DELAY / 2 + 2 * self.peers.queueing_delay
                 && sent_at >= self.resumed_at;
             let delivery = Delivery {

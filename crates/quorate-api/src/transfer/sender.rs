@@ -364,8 +364,12 @@ impl Sender {
         self.remove_lingering_transfers(now);
         self.check_relays(now);
         self.wire.in_flight_bytes = self.wire.link.sum_in_flight_bytes();
-        let receivers = self.wire.get_receivers();
         for (rank, transfer) in &mut self.transfers {
+            // A spare copy is not worth a further message on a slow link.
+            let receivers = match transfer.ended_at {
+                Some(_) => self.wire.get_receivers() - self.wire.link.peers.suspects,
+                None => self.wire.get_receivers(),
+            };
             let delegate = transfer.delegation.as_ref().map(|entry| entry.party);
             let uploads =
                 (transfer.upload_streams.iter_mut()).filter(|(party, _)| Some(**party) == delegate);

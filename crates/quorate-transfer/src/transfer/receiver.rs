@@ -307,7 +307,15 @@ impl Receiver {
                     .collect(),
                 ..self.build_status(context, rank, purpose)
             };
-            self.send_status(context, upstream, id, status);
+            // The announcement of a copy is answered by its grant.
+            let is_silent = purpose == Purpose::Store
+                && !upstream.is_client()
+                && range.get_end() == 0
+                && status.granted_bytes == 0
+                && status.outcomes.is_empty();
+            if !is_silent {
+                self.send_status(context, upstream, id, status);
+            }
         }
     }
 

@@ -208,7 +208,10 @@ impl Sender {
                 is_late = !link.late_parties.is_empty();
                 continue;
             };
-            if !link.has_room(now, party, self.wire.in_flight_bytes) {
+            if link.is_paused(now) {
+                return true;
+            }
+            if !link.has_room(party, self.wire.in_flight_bytes) {
                 match link.late_parties.contains(party) {
                     true => is_late = true,
                     false => return true,
@@ -231,7 +234,8 @@ impl Sender {
                 continue;
             };
             while stream.is_sendable()
-                && (self.wire.link).has_room(now, party, self.wire.in_flight_bytes)
+                && !self.wire.link.is_paused(now)
+                && (self.wire.link).has_room(party, self.wire.in_flight_bytes)
             {
                 let max_bytes = self.wire.link.compute_range_bytes(stream.sent_bytes);
                 let range = TransferRange {
