@@ -132,6 +132,13 @@ pub struct ForwardingStatus {
     pub report_interval: Duration,
 }
 
+impl ForwardingStatus {
+    /// Returns `report_interval`, within the limit that a faulty party may exceed.
+    pub fn get_report_interval(&self) -> Duration {
+        self.report_interval.min(super::timeouts::MAX_INTERVAL)
+    }
+}
+
 /// A transfer message between parties.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Message {

@@ -26,6 +26,16 @@ pub struct Rank {
 }
 
 impl Rank {
+    /// Follows all transfers of the party's own bank, and no other.
+    pub(super) const FIRST_FOREIGN: Self = Self {
+        is_foreign: true,
+        is_deferred: false,
+        deadline: Timestamp(0),
+        job: 0,
+        bank_position: 0,
+        serial_number: 0,
+    };
+
     /// Returns the rank of a foreign transfer. `earlier_count` others are known for its slot.
     pub fn new(
         id: &TransferId,

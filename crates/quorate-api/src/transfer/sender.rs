@@ -154,6 +154,7 @@ impl Sender {
         let mut transfer = Outgoing::new(now, id, payloads, quorum, is_prompt);
         transfer.is_direct = transfer.upload.is_none();
         self.transfers.insert(rank, transfer);
+        self.backlog.needs_announcements = true;
     }
 
     /// Ends a transfer, and withdraws it from the receivers that still work on it.
@@ -362,6 +363,7 @@ impl Sender {
         }
         (self.failed_relays).retain(|_, (time, _)| now - *time < EVIDENCE_LIFETIME);
         self.remove_lingering_transfers(now);
+        self.backlog.needs_announcements = true;
         self.check_relays(now);
         self.wire.in_flight_bytes = self.wire.link.sum_in_flight_bytes();
         for (rank, transfer) in &mut self.transfers {
@@ -427,7 +429,10 @@ impl Sender {
 
     /// A gateway's grants alone pace a client, since only the gateway sees all processes of its bank.
     fn send_to_gateways(&mut self, now: Timestamp) {
-        let transfers = self.transfers.values_mut();
+        let transfers = self
+            .transfers
+            .range_mut(..Rank::FIRST_FOREIGN)
+            .map(|entry| entry.1);
         for transfer in transfers.filter(|transfer| transfer.copies.is_empty()) {
             for (&party, stream) in &mut transfer.upload_streams {
                 let max_bytes = (stream.get_size_bytes() / UPLOAD_RANGE_COUNT)

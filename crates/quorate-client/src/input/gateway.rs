@@ -77,7 +77,7 @@ impl GatewaySelector {
             return false;
         };
         gateway.silent_at =
-            client.compute_fallback_deadline(SILENCE_TIMEOUT) + report.report_interval;
+            client.compute_fallback_deadline(SILENCE_TIMEOUT) + report.get_report_interval();
         let previous = std::mem::replace(&mut gateway.status, report);
         let has_progressed = status.received_bytes > gateway.received_bytes
             || report.forwarded_bytes > previous.forwarded_bytes
@@ -114,7 +114,7 @@ impl GatewaySelector {
             true => QUERY_INTERVAL,
             false => {
                 (client.compute_scaled_deadline(STALL_TIMEOUT) - now)
-                    + gateway.status.report_interval
+                    + gateway.status.get_report_interval()
             }
         };
         !gateway.status.can_forward

@@ -564,7 +564,12 @@ impl Uploads {
         verify: impl FnOnce(&mut Vec<Bytes>, &[ContentId]) -> Verification + Send + 'static,
     ) {
         self.unverified.add_task(cost);
-        context.outbox.spawn_task(cost.get_priority(), move || {
+        // The own bank's receipt comes first, because its client proposes only with that.
+        let is_foreign = matches!(&uploader, Uploader::Transfer(id) if self.roster.get_bank_party(id.bank) != Some(context.party));
+        let priority = cost
+            .get_priority()
+            .max(CLIENT_PRIORITY + u64::from(is_foreign));
+        context.outbox.spawn_task(priority, move || {
             let mut blobs = get_blobs();
             let ids: Vec<_> = blobs
                 .iter()

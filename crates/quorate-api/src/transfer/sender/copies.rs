@@ -1,12 +1,13 @@
 //! Announces and sends the copies that leave from this sender.
 
+use std::collections::BTreeSet;
 use std::ops::Bound::{Excluded, Included, Unbounded};
 
 use quorate_types::ids::{PartyId, PartySet};
 use quorate_types::time::Timestamp;
 
 use super::{Sender, Wire, update_leaving_flag};
-use crate::transfer::message::{Purpose, TransferStatus};
+use crate::transfer::message::{Purpose, TransferId, TransferStatus};
 use crate::transfer::outgoing::Outgoing;
 use crate::transfer::rank::Rank;
 use crate::transfer::stream::Stream;
@@ -19,13 +20,23 @@ pub(super) const SMALL_COPY_BYTES: u64 = 32 << 10;
 /// The copies of one party that are announced at a time, unless the link carries more in [`QUERY_INTERVAL`].
 const MIN_ANNOUNCED_COUNT: u64 = 2;
 
-/// The unsent bytes of the announced copies, by lane and party.
+/// Summarizes the copies, so that a poll does not visit the saved transfers that wait for a slow party.
 #[derive(Default)]
-pub(super) struct Backlog([Vec<u64>; 4]);
+pub(super) struct Backlog {
+    /// The unsent bytes of the announced copies, by lane and party.
+    unsent_bytes: [Vec<u64>; 4],
+    /// Contains the transfers with granted bytes to send.
+    sendable_ranks: BTreeSet<Rank>,
+    /// The parties whose further copies wait for their announcement.
+    full_parties: PartySet,
+    /// Whether a further copy may be announced now.
+    pub needs_announcements: bool,
+}
 
 impl Backlog {
     fn get_bytes(&mut self, rank: Rank, party: PartyId) -> &mut u64 {
-        let lane = &mut self.0[2 * usize::from(rank.is_foreign) + usize::from(rank.is_deferred)];
+        let lane = &mut self.unsent_bytes
+            [2 * usize::from(rank.is_foreign) + usize::from(rank.is_deferred)];
         if lane.len() <= party.to_index() {
             lane.resize(party.to_index() + 1, 0);
         }
@@ -37,16 +48,20 @@ impl Backlog {
         &mut self,
         (rank, transfer): (Rank, &mut Outgoing),
         party: PartyId,
-        update: impl FnOnce(&mut Stream, &crate::transfer::TransferId) -> T,
+        update: impl FnOnce(&mut Stream, &TransferId) -> T,
     ) -> Option<T> {
         let stream = transfer.copy_streams.get_mut(&party)?;
         let unsent_bytes = self.get_bytes(rank, party);
-        *unsent_bytes -= stream.get_unsent_bytes();
+        let previous_bytes = stream.get_unsent_bytes();
         let output = update(stream, &transfer.id);
-        *unsent_bytes += stream.get_unsent_bytes();
+        *unsent_bytes = *unsent_bytes - previous_bytes + stream.get_unsent_bytes();
+        self.needs_announcements |= self.full_parties.contains(party)
+            && previous_bytes > 0
+            && stream.get_unsent_bytes() == 0;
         transfer.sendable_parties = transfer.sendable_parties.without_party(party);
         if stream.is_sendable() {
             transfer.sendable_parties.insert(party);
+            self.sendable_ranks.insert(rank);
         }
         Some(output)
     }
@@ -77,6 +92,15 @@ impl Sender {
                 }
                 self.confirmed_bytes += stream.confirmed_bytes.saturating_sub(previous_bytes);
             });
+        // The local copy waits for no window.
+        let parties = PartySet::from_iter(self.wire.local_party);
+        send_copies(
+            now,
+            &mut self.wire,
+            &mut self.backlog,
+            (rank, transfer),
+            parties,
+        );
     }
 
     /// Ends the copies for `parties`, and withdraws those without an outcome.
@@ -101,6 +125,10 @@ impl Sender {
 
     /// Announces the copies that the link can carry soon. A grant for a later one would keep the receiver's window idle.
     pub(super) fn open_copy_streams(&mut self, now: Timestamp) {
+        if !std::mem::take(&mut self.backlog.needs_announcements) {
+            return;
+        }
+        self.backlog.full_parties = PartySet::default();
         let (receivers, allowance_bytes) =
             (self.wire.get_receivers(), self.get_unscheduled_bytes());
         let local_parties = PartySet::from_iter(self.wire.local_party);
@@ -130,6 +158,7 @@ impl Sender {
                     && !is_local
                 {
                     full_parties.insert(party);
+                    self.backlog.full_parties.insert(party);
                     continue;
                 }
                 let used_bytes = *unsent_bytes + self.wire.link.get_in_flight_bytes(party);
@@ -143,6 +172,7 @@ impl Sender {
                 let mut stream = Stream::new(now, copy, Purpose::Store, unscheduled_bytes);
                 if stream.is_sendable() {
                     transfer.sendable_parties.insert(party);
+                    self.backlog.sendable_ranks.insert(rank);
                 } else {
                     let query = stream.take_range(now, &transfer.id, 0);
                     self.wire.send_range(now, party, rank.serial_number, query);
@@ -167,7 +197,11 @@ impl Sender {
         let has_become_slow = is_slow && !std::mem::replace(&mut self.was_slow, is_slow);
         self.was_slow = is_slow;
         let mut is_waiting = false;
-        for (&rank, transfer) in &mut self.transfers {
+        let end = (!has_become_slow).then_some(Rank::FIRST_FOREIGN);
+        for (&rank, transfer) in self
+            .transfers
+            .range_mut((Unbounded, end.map_or(Unbounded, Excluded)))
+        {
             let is_needed = !rank.is_foreign && transfer.missing_count > 0 && !is_waiting;
             let parties = match is_slow {
                 _ if !is_needed => PartySet::default(),
@@ -203,17 +237,21 @@ impl Sender {
         if is_own_waiting {
             return;
         }
-        let mut first_foreign = Rank::default();
-        first_foreign.is_foreign = true;
         let mut parts = [
-            (Included(first_foreign), Unbounded),
-            (Unbounded, Excluded(first_foreign)),
+            (Included(Rank::FIRST_FOREIGN), Unbounded),
+            (Unbounded, Excluded(Rank::FIRST_FOREIGN)),
         ];
         if !self.wire.link.is_slow() {
             parts.reverse();
         }
         for part in parts {
-            for (&rank, transfer) in self.transfers.range_mut(part) {
+            for rank in Vec::from_iter(self.backlog.sendable_ranks.range(part).copied()) {
+                let transfer = self.transfers.get_mut(&rank);
+                let Some(transfer) = transfer.filter(|entry| !entry.sendable_parties.is_empty())
+                else {
+                    self.backlog.sendable_ranks.remove(&rank);
+                    continue;
+                };
                 let parties = transfer.sendable_parties;
                 if send_copies(
                     now,

@@ -76,7 +76,7 @@ impl Sender {
         let mut withdrawals = Vec::new();
         for (&rank, transfer) in self
             .transfers
-            .iter_mut()
+            .range_mut(..Rank::FIRST_FOREIGN)
             .filter(|entry| has_choice(entry.1))
         {
             let Some(delegation) = &transfer.delegation else {
@@ -89,7 +89,7 @@ impl Sender {
                 true => STALL_TIMEOUT,
                 // Direct copies cost a fast link little.
                 false if link.is_fast() => REPORT_INTERVAL,
-                false => QUERY_INTERVAL + status.report_interval,
+                false => QUERY_INTERVAL + status.get_report_interval(),
             };
             let timeout = timeout * (1 + transfer.failure_count / 4)
                 + 2 * (link.get_round_trip_time(party) + link.peers.queueing_delay);
@@ -124,7 +124,13 @@ impl Sender {
     pub(super) fn select_routes(&mut self, has_collapsed: bool) {
         let link = &self.wire.link;
         let is_open = |transfer: &&Outgoing| has_choice(transfer) && !transfer.is_direct;
-        let is_alone = self.transfers.values().filter(is_open).nth(1).is_none();
+        let is_alone = self
+            .transfers
+            .range(..Rank::FIRST_FOREIGN)
+            .map(|entry| entry.1)
+            .filter(is_open)
+            .nth(1)
+            .is_none();
         let is_fast = link.is_proven_fast() || (link.is_fast() && is_alone);
         // A timeout does not count, since the sender's own link may cause it, and would carry the copies far slower.
         let unfit_relays = self
@@ -133,7 +139,11 @@ impl Sender {
             .filter(|(_, is_unfit)| *is_unfit);
         let has_relays = 2 * unfit_relays.count() <= link.reachable_parties.len();
         let mut changed_ranks = Vec::new();
-        for (&rank, transfer) in self.transfers.iter().filter(|entry| has_choice(entry.1)) {
+        for (&rank, transfer) in self
+            .transfers
+            .range(..Rank::FIRST_FOREIGN)
+            .filter(|entry| has_choice(entry.1))
+        {
             let upload_bytes = transfer
                 .upload
                 .as_ref()
@@ -162,6 +172,7 @@ impl Sender {
                 continue;
             };
             transfer.is_direct ^= true;
+            self.backlog.needs_announcements = true;
             (transfer.delegation, transfer.is_prompt) = (None, transfer.is_prompt && is_alone);
             for (party, stream) in std::mem::take(&mut transfer.upload_streams) {
                 if stream.get_unsent_bytes() > 0 {
@@ -182,7 +193,7 @@ impl Sender {
         let mut queue = Vec::from_iter(
             (self
                 .transfers
-                .iter()
+                .range(..Rank::FIRST_FOREIGN)
                 .filter(|entry| has_unsent_bytes(entry.1)))
             .map(|(&rank, transfer)| {
                 let lane = (now < transfer.deferred_until, rank.is_deferred);
