@@ -1,12 +1,15 @@
 //! The order in which all senders send and all receivers grant.
 
-use quorate_types::ids::Digest;
+use quorate_types::ids::{Digest, PartyId};
 use quorate_types::time::Timestamp;
 
 use super::message::TransferId;
 
 /// A larger transfer has its own lane, behind the others.
 const MAX_SMALL_BYTES: u64 = 8 << 20;
+/// A window holds few larger transfers. If all receivers took the same ones of a job, the other banks' uplinks would idle.
+const MAX_COMMON_BYTES: u64 = 1 << 20;
+const CONTEXT: &str = "quorate transfer order";
 /// A slot's transfers beyond this number follow all first ones.
 const MAX_PROMPT_COUNT: usize = 2;
 
@@ -36,14 +39,15 @@ impl Rank {
         serial_number: 0,
     };
 
-    /// Returns the rank of a foreign transfer. `earlier_count` others are known for its slot.
+    /// Returns the rank of a foreign transfer at `party`. `earlier_count` others are known for its slot.
     pub fn new(
+        party: PartyId,
         id: &TransferId,
         deadline: Option<Timestamp>,
         size_bytes: u64,
         earlier_count: usize,
     ) -> Self {
-        let job = Digest::from_value("quorate transfer order", &id.job).to_prefix();
+        let job = Digest::from_value(CONTEXT, &id.job).to_prefix();
         Self {
             is_foreign: true,
             is_deferred: size_bytes > MAX_SMALL_BYTES
@@ -51,7 +55,15 @@ impl Rank {
                 || deadline.is_none(),
             deadline: deadline.unwrap_or(Timestamp(u64::MAX)),
             job,
-            bank_position: (job | 1).wrapping_mul(1 + u64::from(id.bank.0)),
+            bank_position: Digest::from_value(
+                CONTEXT,
+                &(
+                    job,
+                    id.bank,
+                    (size_bytes > MAX_COMMON_BYTES).then_some(party),
+                ),
+            )
+            .to_prefix(),
             serial_number: 0,
         }
     }

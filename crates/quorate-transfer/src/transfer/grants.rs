@@ -17,7 +17,9 @@ const MAX_SLOW_BYTES: u64 = 256 << 20;
 pub(super) struct GrantLimits {
     /// No transfer is admitted once this much is reserved. So one of any size gets its turn.
     pub memory_bytes: u64,
-    /// The same for the complete transfers alone.
+    /// Deferred transfers get half of that, but this many at any size.
+    pub min_large_count: u64,
+    /// The limit for the complete transfers alone.
     pub held_bytes: u64,
     /// The limit for granted bytes that have not arrived.
     pub window_bytes: u64,
@@ -75,6 +77,8 @@ struct SourceState {
 struct Totals {
     /// By lane.
     reserved_bytes: [u64; 2],
+    /// The transfers that the second of those counts.
+    large_count: u64,
     held_bytes: u64,
     slow_bytes: u64,
     idle_bytes: u64,
@@ -121,6 +125,11 @@ impl<Source: Copy + Ord> GrantQueue<Source> {
                 );
             }
         }
+        let is_reserved = matches!(entry.state, State::Admitted(_) | State::Held);
+        count(
+            &mut totals.large_count,
+            u64::from(is_reserved && rank.is_deferred),
+        );
         count(&mut totals.buffered_bytes, entry.received_bytes);
         let outstanding_bytes = entry.granted_bytes.saturating_sub(entry.received_bytes);
         if outstanding_bytes > 0 {
@@ -188,7 +197,10 @@ impl<Source: Copy + Ord> GrantQueue<Source> {
         let (limits, [small_bytes, large_bytes]) = (self.limits, self.totals.reserved_bytes);
         let has_room = small_bytes + large_bytes < limits.memory_bytes;
         match rank.is_deferred {
-            true => has_room || large_bytes == 0,
+            true => {
+                large_bytes < limits.memory_bytes / 2
+                    || self.totals.large_count < limits.min_large_count
+            }
             false => {
                 (has_room || small_bytes < limits.memory_bytes / 2)
                     && self.totals.held_bytes < limits.held_bytes

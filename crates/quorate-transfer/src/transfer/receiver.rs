@@ -456,6 +456,7 @@ impl Receiver {
         let window_bytes = self.arrival_rate.get_window_bytes();
         let unlimited = GrantLimits {
             memory_bytes: memory_bytes / 4,
+            min_large_count: 1,
             held_bytes: u64::MAX,
             window_bytes: u64::MAX,
             source_bytes: u64::MAX,
@@ -463,6 +464,8 @@ impl Receiver {
         self.queues[OWN_UPLOADS].limits = unlimited;
         self.queues[COPIES].limits = GrantLimits {
             memory_bytes: memory_bytes / 2,
+            // One arrives, one is verified and one written.
+            min_large_count: 3,
             window_bytes: if is_yielding { 0 } else { window_bytes },
             source_bytes: window_bytes / WINDOW_PART_COUNT,
             ..unlimited
@@ -566,7 +569,7 @@ impl Receiver {
         }
         let ranks = (self.ranks.entry(id.bank).or_default().entry(id.job.clone())).or_default();
         self.transfer_count += 1;
-        let mut rank = Rank::new(id, deadline, range.size_bytes, ranks.len());
+        let mut rank = Rank::new(self.party, id, deadline, range.size_bytes, ranks.len());
         (rank.is_foreign, rank.serial_number) =
             (Some(id.bank) != self.own_bank, self.transfer_count);
         ranks.push(rank);

@@ -322,3 +322,28 @@ fn the_largest_inputs_of_all_banks_stay_within_the_budget_and_delay_no_small_one
     assert!((1..=LIMITS.available_bytes / (2 * LARGE_BYTES)).contains(&(admitted.count() as u64)));
     assert_eq!(send_partial_copy(&mut network, (40, 40), 0..100), 100);
 }
+
+#[test]
+fn all_parties_grant_small_copies_in_one_order_and_large_ones_from_different_banks() {
+    let list_first_banks = |size_bytes| {
+        let mut network = Network::new(FAST_MBIT);
+        let find_first_bank = |party: PartyId| {
+            // These grants fill the window, so that the others queue.
+            for (bank, index) in (100..104).chain(20..40).zip(0..) {
+                let mut range = TransferRange::new_query(build_range(0).id, size_bytes);
+                range.id.bank = BankId(bank);
+                range.size_bytes = if bank < 100 { size_bytes } else { 512 << 10 };
+                network.send_to_party(party, index, range);
+            }
+            network.statuses.clear();
+            let mut withdrawal = TransferRange::new_query(build_range(0).id, 0);
+            (withdrawal.id.bank, withdrawal.purpose) = (BankId(100), Purpose::Withdraw);
+            network.send_to_party(party, 0, withdrawal);
+            list_granted(&network)
+        };
+        let parties = PartySet::with_all(PARTY_COUNT).iter();
+        std::collections::BTreeSet::from_iter(parties.map(find_first_bank))
+    };
+    assert_eq!(list_first_banks(PART_BYTES as u64).len(), 1);
+    assert!(list_first_banks(40 << 20).len() > PARTY_COUNT / 2);
+}
