@@ -1,3 +1,86 @@
 # Uploads that the receivers schedule
 
-In 0.5.0 senders pushed, and answered slowness with further connections and copies. [The manual](../docs/uploads.md) has the rules that replaced that.
+In 0.5.0 senders pushed, and answered slowness with further connections and copies. On [separate machines](where-the-time-goes.md), 30 jobs with one bank at 10 Mbit/s
+took 15 to 31 s where the links need 9.1, 250 banks took 211 s, and a bare quorum of 67 collapsed. [The manual](../docs/uploads.md) has the rules that replaced that.
+
+"Shared host" below is a machine of 32 cores with a load average of 50 to 110, and the optimized development build. Its single runs locate causes, and are not the manual's figures.
+
+## Two small fixes first
+
+Each offers the same submissions two per bank at a time, and then all at once. The *bare quorum* has 16 parties of which 5 are down, 26 banks, 16 jobs, 32 MiB of memory and 4 cores.
+*Many banks* has 7 parties, 31 banks, 20 jobs and 24 MiB, here on all cores. One run each on the shared host; in the first four rows, other programs took over half of the 4 cores.
+
+| version | bare quorum, s: two per bank; at once | many banks, s |
+| --- | --- | --- |
+| 0.5.0 | 22; 11 of 416 inputs saved after 142 | 13.4; 15.4 |
+| memory by role, and no abandoned entries | 20; 44 saved | 17.0; 17.6 |
+| a gateway is left only on silence or a stall | 31; 2 saved | 13.0; 16.8 |
+| both | 22; 18 saved | 14.3; 23.8 |
+| the scheduler, with [one gateway per client](../docs/transport.md#connections) | 13.4; 15.5 | |
+
+Neither fix has a gain above the noise. Clients that timed out for lack of CPU time still dialed every party.
+
+## The design
+
+| part | file | replaces |
+| --- | --- | --- |
+| the common order | `quorate-api/src/transfer/rank.rs` | the order of arrival |
+| grants, a window, a cap per source, memory | `quorate-transfer/src/transfer/grants.rs` | a share per bank, the pool, admission |
+| one estimator of the uplink | `quorate-api/src/transfer/link.rs` | four route modes, the probe's padding, forwarder samples, uplink samples, the share rate |
+| relays and copies | `quorate-api/src/transfer/sender/` | two senders per party, the share order |
+| the client's gateway | `quorate-client/src/input/gateway.rs` | the client's own routes |
+
+A party is a receiver of its own sender, so its disk obeys the same grants as any other and cannot hold an upload.
+There are 12 durations in place of 41. One probe remains: an unmeasured link repeats 24 KiB to two peers. Without it a sender cannot tell its own link from a slow relay's,
+and a relay learns of its slow uplink only after a whole upload.
+
+| option | outcome |
+| --- | --- |
+| a grant before every copy | A lone job loses a round trip to the sixth peer. So a small or lone copy leaves unscheduled, within 4 MiB for all senders. |
+| unscheduled first copies also under a backlog | By count, 3 MB reach a party whose link has just become slow, which is 2.5 s of it. |
+| a fixed receiver window | 1 Gbit/s needs 37 MB, which is 12 s of a link of 25 Mbit/s. The window covers a fixed time at the arrival rate, and so has no feedback from queues. |
+| saved inputs' copies go last at a receiver | Not built. Under lasting load every party would drop its last four elevenths and repair them, at 3 to 34 times the size. |
+| the same order of banks for large inputs | By count, four senders fill every receiver's window, so six of ten uplinks idle. |
+| direct copies after the first 80 KiB are fast | A traffic shaper's burst passes that. Only a lone upload relies on it; several wait for 512 KiB, which a relay forwards. |
+| forwarding ranges as they arrive | Coded and dealt uploads can be split only when they are whole. |
+
+## The slow link over real TCP
+
+`hourly-faults --loss-percent 0`, longest wait. "Quiet" is a machine of 32 cores that ran nothing else, with seeds 1 to 3.
+
+| version | quiet, s | shared host, s |
+| --- | --- | --- |
+| the small fixes | 14.3, 25.4, 18.1 | |
+| a window of one round trip and 80 ms, clocked by the answers | 26.1, 25.6, 25.4 | 76.5 |
+| the receiver's clock, a long-term round trip, and pacing while answers are late | | 18.5, 23.0 |
+
+**The first version passed every test of the model, and was slower than 0.5.0.** A trace of each range showed why.
+
+- **The slow link's other direction is congested too.** Answers wait for seconds behind votes and retransmissions, so a window that they clock leaves the uplink idle, and the rate that they measure falls with it.
+- **The measured round trip includes that queue.** Subtracting it made a range seem to take no time: the sender measured 152 Mbit/s, and sent 6 MB of direct copies into 10 Mbit/s.
+- **Every change of the relay was a burst.** A late relay's bytes left the window, and the next connection sent a whole window at the old rate. That overflowed the queue, and made the next relay late.
+- **Falling back to direct copies after several timeouts** multiplied the load on the link that had caused them. Only relays that declare themselves unfit count now.
+
+The model in `quorate-transfer/src/transfer/tests` loses no packet and delays no answer, so it shows none of these.
+
+With the first version on the quiet machine, `hourly` took 5.4, 5.3 and 6.1 s against 6.1, 6.5 and 6.2 s, and one job 2.36, 2.25 and 2.32 s against 2.37, 2.21 and 2.27 s.
+
+## Tests that changed
+
+| test | change |
+| --- | --- |
+| `transfer::route::tests`, and those in `sender.rs` | They tested the removed modes. The model's tests of freezes, bursts, congestion and slow neighbours keep their limits, and so do the simulator's of dealt shares. |
+| the tests of admission and eviction | They are in `tests/memory.rs`, with the sizes of the three queues in place of a share per bank. |
+| `an_announced_bundle_waits_for_no_probe` | `a_lone_upload_waits_for_no_grant` bounds the time itself. |
+| `two_alternating_outcomes_of_one_party_are_relayed_a_bounded_number_of_times` | Removed: outcomes now travel only toward the bank. |
+| `an_upload_that_two_parties_store_before_the_deadline_…` | It delays the third share from any sender, since another gateway delivered it in time. |
+| `denials_from_before_the_decision_…` | It keeps the copy from the fourth party until it has read the status, and drops the packets of the processes that it restarts. |
+
+## What remains
+
+- **Repair has its own scheduler.** `GrantQueue` knows only ranks, sizes and sources. A fetch can enter it with its holder as the source and a deferred rank, and request the range that it is granted.
+  `Link` can then replace the other estimators, starting with `ListPrefetch` and `LinkReservation`.
+- **Other traffic takes about 15% of a slow uplink**: votes, the bank's relayed proposals and their repetitions, heartbeats, and TCP's acknowledgements of what all other banks relay to that party.
+- **A gateway with a fast link keeps all banks that chose it.** Its report could name its backlog, so that the last clients of a long queue move.
+- **The own bank is first in the task queue, but not on the cores.** A lower scheduling priority for the compute threads would favour its clients. That was not measured.
+- **Delay from a lack of CPU time looks like a slow link.** A party then uses a relay and a small window. Twice the heartbeats' delay is allowed for, which was too little on the shared host.
