@@ -70,8 +70,7 @@ impl Instance {
     /// Returns the value that a quorum accepted in one ballot.
     pub(crate) fn find_decision(&self, quorums: &Quorums) -> Option<&Bytes> {
         let acceptances = self.durable_votes.values().filter_map(Vote::get_acceptance);
-        let ((_, value), count) = find_most_frequent(acceptances)?;
-        (count >= quorums.vote_count).then_some(value)
+        Some(find_quorum_item(acceptances, quorums)?.1)
     }
 
     /// Applies every rule that changes this party's vote. `nonce` identifies its incarnation.
@@ -129,11 +128,13 @@ impl Instance {
             let may_count = state == EndorsementState::Cast || voters.contains(*party);
             (may_count && !state.is_abstaining()).then_some(&proposal.value)
         });
-        let leading_count = find_most_frequent(values).map_or(0, |(_, count)| count);
+
         let votes = self.durable_votes.iter();
         let endorsers = votes.filter(|(_, vote)| vote.choice != Choice::Empty);
         let silent_voters = voters - endorsers.map(|(party, _)| *party).collect();
-        leading_count + silent_voters.len() < quorums.vote_count
+        silent_voters.len() < quorums.vote_count
+            && find_most_frequent(values).map_or(0, |(_, count)| count) + silent_voters.len()
+                < quorums.vote_count
     }
 
     /// Returns whether fewer than 2t+1 parties have answered this party's vote. The others answer once it has
@@ -181,8 +182,7 @@ impl Instance {
             .filter(|(_, state)| *state == EndorsementState::Cast)
             .map(|(proposal, _)| proposal);
         let values = proposals.clone().map(|proposal| &proposal.value);
-        let (value, _) =
-            find_most_frequent(values).filter(|&(_, count)| count >= quorums.vote_count)?;
+        let value = find_quorum_item(values, quorums)?;
         let is_end = proposals.any(|other| other.kind == ProposalKind::End && other.value == value);
         Some((value, is_end))
     }
@@ -311,6 +311,16 @@ fn iter_endorsements<'a>(
     votes: impl Iterator<Item = &'a Vote> + Clone,
 ) -> impl Iterator<Item = (&'a Proposal, EndorsementState)> + Clone {
     votes.filter_map(Vote::get_endorsement)
+}
+
+/// Returns the item that occurs for a quorum. It runs for every vote, and so compares no values while too few exist.
+fn find_quorum_item<T: PartialEq>(
+    items: impl Iterator<Item = T> + Clone,
+    quorums: &Quorums,
+) -> Option<T> {
+    items.clone().nth(quorums.vote_count - 1)?;
+    let (item, count) = find_most_frequent(items)?;
+    (count >= quorums.vote_count).then_some(item)
 }
 
 /// Returns the most frequent item and its count. There are few distinct items, usually one.

@@ -182,6 +182,11 @@ impl MemoryBudget {
         self.preparations.entry(job).or_insert(Some(now));
     }
 
+    /// Records that `job` needs a preparation, and is too far back in the order to be a demand.
+    pub(crate) fn record_queued_job(&mut self, job: JobDigest) {
+        self.preparations.insert(job, None);
+    }
+
     pub(crate) fn set_idle_bytes(&mut self, idle_bytes: usize) {
         self.idle_bytes = idle_bytes;
     }

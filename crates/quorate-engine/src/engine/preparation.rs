@@ -72,13 +72,14 @@ impl Engine {
         }
     }
 
-    /// Sorts `demands`, and removes those that do not fit the memory budget. `input_bytes` is the size
+    /// Sorts `demands`, and removes those that do not fit the memory budget. The due `queued_jobs` wait behind them.
+    /// `input_bytes` is the size
     /// of the input shares that were derived early. Idle `preparations` leave the memory that the others need.
     pub fn admit_preparations(
         &mut self,
         now: Timestamp,
         preparations: &mut Preparations,
-        demands: &mut Vec<Demand>,
+        (demands, queued_jobs): (&mut Vec<Demand>, &[JobDigest]),
         input_bytes: usize,
     ) {
         demands.sort_by_key(|demand| demand.position);
@@ -88,6 +89,9 @@ impl Engine {
             .iter_active_jobs()
             .for_each(|job| memory.record_preparation(now, job));
         let idle_limit_bytes = memory.admit_preparations(now, &Vec::from_iter(sizes), input_bytes);
+        queued_jobs
+            .iter()
+            .for_each(|&job| memory.record_queued_job(job));
         memory.set_idle_bytes(preparations.evict_idle_jobs(idle_limit_bytes));
         demands.retain(|demand| !memory.is_preparation_waiting(demand.position.job));
     }
@@ -162,13 +166,14 @@ impl Engine {
         self.resources.config.memory_budget_bytes
     }
 
-    /// Returns the plans that may still read a preparation, with the digests of their jobs.
+    /// Returns the plans that may still read a preparation, with the digests of their jobs, in the job order.
     pub fn list_unshuffled_plans(
         &self,
         context: &Context,
     ) -> Vec<(PlanDigest, JobDigest, AttemptState)> {
-        (self.scheduler.iter_active_jobs())
-            .filter_map(|(plan, job)| {
+        (self.scheduler.list_active_plans().into_iter())
+            .filter_map(|plan| {
+                let job = self.scheduler.get_job(plan)?;
                 Some((
                     plan,
                     job.state.assignment.position.job,

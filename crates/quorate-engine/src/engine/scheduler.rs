@@ -20,6 +20,9 @@ pub(super) const TIME_SHARING_DELAY: Duration = Duration::from_secs(10);
 /// Replaying a larger stage for each of its layers would take longer than the hops that it overlaps.
 const MAX_SHARED_STAGE_BYTES: usize = 8 << 20;
 
+/// A job that waits for memory behind this many others runs its timers only at every such tick.
+const QUEUED_TICK_STRIDE: usize = 8;
+
 /// The jobs and preparations of one party, by plan.
 #[derive(Default)]
 pub(crate) struct Scheduler {
@@ -28,6 +31,7 @@ pub(crate) struct Scheduler {
     active_plans: BTreeSet<PlanDigest>,
     /// The first and the latest time at which a due stage has waited for the only admitted one.
     contention: Option<(Timestamp, Timestamp)>,
+    tick_count: usize,
 }
 
 impl Scheduler {
@@ -94,7 +98,8 @@ impl Scheduler {
     /// requests data while another job is running.
     pub(crate) fn handle_tick(&mut self, context: &mut JobContext) {
         let (mut is_first, mut is_link_needed) = (true, false);
-        let mut repairs = Vec::new();
+        let (mut repairs, mut queued_count) = (Vec::new(), 0);
+        self.tick_count += 1;
         context.engine.memory.reset_buffered_bytes();
         for plan in self.list_active_plans() {
             let Some(job) = self.jobs.get_mut(&plan) else {
@@ -105,7 +110,15 @@ impl Scheduler {
                 continue;
             }
             let is_repair = job.state.is_repair(context);
-            job.handle_tick(context, is_first && !is_repair);
+            let is_queued = job.state.waiting_since.is_some();
+            queued_count += usize::from(is_queued);
+            let turn = (plan.0.to_prefix() as usize).wrapping_add(self.tick_count);
+            if !is_queued
+                || queued_count <= QUEUED_TICK_STRIDE
+                || turn.is_multiple_of(QUEUED_TICK_STRIDE)
+            {
+                job.handle_tick(context, is_first && !is_repair);
+            }
             is_first &= !job.state.is_running() || is_repair;
             let is_obtainable = !is_repair || job.is_superseded(context);
             is_link_needed |= job.state.is_running() && !job.state.is_background() && is_obtainable;

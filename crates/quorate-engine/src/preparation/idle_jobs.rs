@@ -141,9 +141,9 @@ impl Preparations {
         self.jobs.keys().copied()
     }
 
-    /// Returns whether `job` has memory and is not idle.
-    pub fn is_active(&self, job: JobDigest) -> bool {
-        self.jobs.contains_key(&job)
+    /// Returns whether `job` has a preparation in memory, or works on one.
+    pub fn has_memory(&self, job: JobDigest) -> bool {
+        self.jobs.contains_key(&job) || self.idle_jobs.contains_key(&job)
     }
 
     /// Lets the next [`Self::advance_jobs`] free the last idle jobs beyond `limit_bytes`. Returns the size of the others.

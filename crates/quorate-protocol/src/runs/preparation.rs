@@ -42,6 +42,8 @@ struct Pass<'a, 'b> {
     directory: &'a Directory,
     engine: &'b mut Engine,
     preparations: &'b mut Preparations,
+    /// The due jobs whose preparations cannot fit behind those of the earlier ones.
+    queued_jobs: Vec<JobDigest>,
 }
 
 impl<'a> Pass<'a, '_> {
@@ -148,7 +150,7 @@ impl Runs {
         }
     }
 
-    /// Returns the demands of the due jobs, and of the open ones that may fit the memory, with the IDs of their jobs.
+    /// Returns the demands of the jobs that may fit the memory, with the IDs of their jobs.
     fn list_demands<'a>(
         &mut self,
         context: &Context,
@@ -157,7 +159,11 @@ impl Runs {
         let (mut demands, mut ids) = (Vec::new(), BTreeMap::new());
         let (mut total_bytes, mut served_bytes) = (0, 0);
         for (plan, job, state) in pass.engine.list_unshuffled_plans(context) {
-            if let Some(id) = self.get_job_id(plan) {
+            if pass.engine.exceeds_preparation_limit(total_bytes)
+                && !pass.preparations.has_memory(job)
+            {
+                pass.queued_jobs.push(job);
+            } else if let Some(id) = self.get_job_id(plan) {
                 let plan = self.get_started_plan(id);
                 if let Some((demand, _)) = pass.review_job(context, id, plan, state) {
                     total_bytes += demand.program.size_bytes;
@@ -168,7 +174,7 @@ impl Runs {
         }
         for key in self.preparation_queue.list_keys(context.get_wall_time()) {
             if pass.engine.exceeds_preparation_limit(total_bytes)
-                && !pass.preparations.is_active(key.1)
+                && !pass.preparations.has_memory(key.1)
             {
                 continue;
             }
@@ -245,6 +251,7 @@ impl Runs {
             directory: &resources.directory,
             engine: &mut resources.engine,
             preparations: &mut resources.preparations,
+            queued_jobs: Vec::new(),
         };
         self.sweep_spool(context, &mut pass);
         self.review_changed_jobs(context, &mut pass);
@@ -252,12 +259,13 @@ impl Runs {
         let Pass {
             engine,
             preparations,
+            queued_jobs,
             ..
         } = pass;
         engine.admit_preparations(
             context.now,
             preparations,
-            &mut demands,
+            (&mut demands, &queued_jobs),
             resources.sums.get_size_bytes() + resources.reductions.get_size_bytes(),
         );
         preparations.advance_jobs(

@@ -454,7 +454,7 @@ pub(super) fn start_extractions(pool: &mut PoolState, context: &mut Context) {
             let corrections = entry
                 .parts
                 .iter_mut()
-                .map(|part| std::mem::take(&mut part.corrections));
+                .map(|part| part.corrections.take_all());
             extractions.push((id, dealers, Vec::from_iter(corrections)));
         }
     }

@@ -40,7 +40,7 @@ pub(super) struct Part {
     pub dealer_count: usize,
     /// The dealers whose corrections have arrived or are not needed.
     pub received_dealers: PartySet,
-    pub corrections: BTreeMap<PartyId, Bytes>,
+    pub corrections: Corrections,
     /// The dealers whose corrections a full buffer or a spooled entry has dropped, until they are requested again.
     pub dropped_dealers: PartySet,
     /// The dealers whose answer to a query is outstanding.
@@ -51,6 +51,33 @@ pub(super) struct Part {
     pub served: PartySet,
     /// The receivers that lack this party's correction.
     pub requesters: PartySet,
+}
+
+/// Corrections by dealer. Every admission and every tick needs their total size.
+#[derive(Default, derive_more::Deref)]
+pub(super) struct Corrections {
+    #[deref]
+    by_dealer: BTreeMap<PartyId, Bytes>,
+    size_bytes: usize,
+}
+
+impl Corrections {
+    pub(super) fn insert(&mut self, dealer: PartyId, correction: Bytes) {
+        self.size_bytes += correction.len();
+        self.size_bytes -= self
+            .by_dealer
+            .insert(dealer, correction)
+            .map_or(0, |old| old.len());
+    }
+
+    pub(super) fn take_all(&mut self) -> BTreeMap<PartyId, Bytes> {
+        std::mem::take(self).by_dealer
+    }
+
+    fn retain_dealers(&mut self, dealers: PartySet) {
+        self.by_dealer.retain(|dealer, _| dealers.contains(*dealer));
+        self.size_bytes = self.by_dealer.values().map(Bytes::len).sum();
+    }
 }
 
 impl Entry {
@@ -92,7 +119,7 @@ impl Entry {
         self.active_part_count = self.count_needed_parts(dealers.len());
         self.parts.truncate(self.active_part_count);
         for part in &mut self.parts {
-            (part.corrections).retain(|dealer, _| dealers.contains(*dealer));
+            part.corrections.retain_dealers(dealers);
         }
         self.selection.clear_holdings();
     }
@@ -118,8 +145,10 @@ impl Entry {
 
     /// Returns the total size of the corrections.
     pub(super) fn count_correction_bytes(&self) -> usize {
-        let corrections = self.parts.iter().flat_map(|part| part.corrections.values());
-        corrections.map(Bytes::len).sum()
+        self.parts
+            .iter()
+            .map(|part| part.corrections.size_bytes)
+            .sum()
     }
 
     /// Returns whether a peer's correction has arrived or been used.

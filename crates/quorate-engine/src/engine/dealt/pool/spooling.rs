@@ -186,6 +186,11 @@ pub(super) fn store_entries(
     context: &mut JobContext,
     (deadline, is_contended): (Timestamp, bool),
 ) {
+    // A new forecast has replaced these, and they would compete with its segments for their slots.
+    let segments = pool.window.get_segments();
+    (pool.entries).retain(|id, entry| {
+        segments.contains(id) || entry.dealers.is_some() || !entry.spooling.is_settled
+    });
     for (&id, entry) in &mut pool.entries {
         let is_settled = !entry.spooling.is_unread()
             && check_settled(entry, pool.window.is_claimable(id), context);
@@ -204,13 +209,13 @@ pub(super) fn store_entries(
                 .as_ref()
                 .map_or(0, |_| id.demand.get_size_bytes());
         match entry.spooling.state {
-            _ if !is_settled || spool.is_writing(key) => {}
+            _ if !is_settled || !segments.contains(&id) || spool.is_writing(key) => {}
             FileState::Current if !spool.has_file(key) => entry.spooling.mark_outdated(),
             FileState::Current if is_contended => {
                 entry
                     .parts
                     .iter_mut()
-                    .for_each(|part| part.corrections.clear());
+                    .for_each(|part| drop(part.corrections.take_all()));
                 (entry.segment, entry.spooling.state) = (None, FileState::Unloaded);
                 pool.is_changed = true;
             }
@@ -223,7 +228,7 @@ pub(super) fn store_entries(
                     parts: entry
                         .parts
                         .iter()
-                        .map(|part| (part.corrections.clone(), part.served))
+                        .map(|part| (BTreeMap::clone(&part.corrections), part.served))
                         .collect(),
                     active_part_count: entry.active_part_count,
                     proven_dealers: entry.spooling.proven_dealers,
@@ -316,7 +321,7 @@ pub(super) fn finish_load(
         let [elements, bits, zeros] = sections.map(|rows| Section { rows });
         for part in &mut entry.parts {
             part.received_dealers = part.received_dealers | dealers;
-            part.corrections.clear();
+            part.corrections.take_all();
         }
         (entry.is_extracted, entry.segment) = (
             true,
