@@ -514,6 +514,7 @@ fn build_dealing(
     stream: u64,
 ) -> Dealing {
     Dealing {
+        absent_parties: 0,
         field: get_field(kind),
         parameters,
         kind: SharingKind::Chosen,

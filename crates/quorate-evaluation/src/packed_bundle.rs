@@ -282,6 +282,7 @@ impl PackedLayout {
             parameters.lane_count = 1;
         }
         Dealing {
+            absent_parties: 0,
             field: match section {
                 Section::Integers => Field::Prime,
                 _ => Field::Binary,

@@ -1,8 +1,8 @@
 //! Seed-compressed Shamir sharings from one dealer, and extraction from those of many dealers.
 //!
 //! The dealer has one keystream in common with each party. The parties that follow the dealer in
-//! cyclic order are *seeded*: their keystream is their share, which fixes the polynomial. Every
-//! other party gets a *correction*, its share XOR its keystream, so a correction is a ciphertext.
+//! cyclic order, except those that are known to be absent, are *seeded*: their keystream is their share, which
+//! fixes the polynomial. Every other party gets a *correction*, its share XOR its keystream, so a correction is a ciphertext.
 
 use zeroize::Zeroizing;
 
@@ -37,6 +37,9 @@ pub struct Dealing {
     pub kind: SharingKind,
     /// The index of the dealer.
     pub dealer: usize,
+    /// A bit for each party that is not seeded. It must leave enough others, and the keystreams must depend on it:
+    /// t parties recover a secret that is dealt with equal keystreams under two sets.
+    pub absent_parties: u128,
     /// The stream of each keystream that the dealing uses. It must serve nothing else.
     pub stream: u64,
 }
@@ -44,8 +47,12 @@ pub struct Dealing {
 impl Dealing {
     /// Returns whether `party` needs a correction. The dealer does.
     pub fn has_correction(&self, ShareIndex(party): ShareIndex) -> bool {
-        let party_count = self.parameters.party_count;
-        (party + party_count - self.dealer - 1) % party_count >= self.get_seeded_count()
+        let count_present =
+            |end: usize| (!self.absent_parties & ((1 << end) - 1)).count_ones() as usize;
+        let wrapped_count =
+            count_present(self.parameters.party_count) * usize::from(party <= self.dealer);
+        let position = wrapped_count + count_present(party) - count_present(self.dealer + 1);
+        self.absent_parties >> party & 1 == 1 || position >= self.get_seeded_count()
     }
 
     /// Overwrites each output with the correction of its party, for which
@@ -61,9 +68,15 @@ impl Dealing {
         outputs: &mut [(ShareIndex, &mut [u8])],
     ) {
         let field = self.field;
-        let seeded_parties: Vec<_> = (1..=self.get_seeded_count())
+        let seeded_parties: Vec<_> = (1..self.parameters.party_count)
             .map(|distance| (self.dealer + distance) % self.parameters.party_count)
+            .filter(|&party| !self.has_correction(ShareIndex(party)))
             .collect();
+        assert_eq!(
+            seeded_parties.len(),
+            self.get_seeded_count(),
+            "seeded party count"
+        );
         let mut points: Vec<_> = seeded_parties
             .iter()
             .map(|&party| field.get_evaluation_point(ShareIndex(party)))

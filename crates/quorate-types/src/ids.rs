@@ -103,9 +103,17 @@ pub struct ClientId {
 pub struct PartySet(u128);
 
 impl PartySet {
+    /// The set without parties.
+    pub const EMPTY: Self = Self(0);
+
     /// Returns the set of the first `party_count` parties.
     pub fn with_all(party_count: usize) -> Self {
         (0..party_count).map(|index| PartyId(index as u8)).collect()
+    }
+
+    /// Returns a number whose bit i tells whether the set has party i.
+    pub fn to_bits(self) -> u128 {
+        self.0
     }
 
     /// Adds `party` and returns whether it was new.

@@ -6,10 +6,25 @@ use std::sync::Arc;
 use quorate_api::content_id::ContentId;
 use quorate_api::input_shares::InputShares;
 use quorate_circuit::stage::InputId;
+use quorate_component::context::Context;
+use quorate_evaluation::dealing::select_absent_parties;
 use quorate_evaluation::packed_bundle::PackedShares;
+use quorate_math::SharingParameters;
 use quorate_types::continuity::ContinuityValue;
 use quorate_types::ids::{Digest, JobDigest, PartyId, PartySet, PlanDigest};
 use serde::{Deserialize, Serialize};
+
+/// Returns the parties that this party would name as absent in the first claim of an open job without inputs.
+/// Any other job cannot wait for its claim before it deals.
+pub fn find_absent_parties<Sink: ?Sized>(
+    context: &Context<Sink>,
+    parameters: SharingParameters,
+) -> PartySet {
+    match parameters.is_dealt {
+        true => select_absent_parties(parameters, context.peers - context.responsive_peers),
+        false => PartySet::default(),
+    }
+}
 
 /// Names one dealer's bundle.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -35,6 +50,8 @@ pub struct Claim {
     pub(super) generation: GenerationId,
     /// In ascending order of the dealers.
     pub(super) offers: Vec<Offer>,
+    /// With dealt randomness, the parties that the segments of the job do not seed.
+    pub absent_parties: PartySet,
 }
 
 /// Everything that a dealer's bundle is bound to.

@@ -36,7 +36,7 @@ use quorate_types::time::{Timestamp, scale_timeout};
 use self::bundle::BundleCodec;
 pub use self::bundle::{BundleScheme, DealtBundles, MaskedBundles};
 use self::claim::GenerationId;
-pub use self::claim::{Claim, Preparation, PreparationId};
+pub use self::claim::{Claim, Preparation, PreparationId, find_absent_parties};
 pub use self::demand::{AttemptState, Demand, PreparedProgram, ResultEncoder};
 use self::generation::Generation;
 pub use self::generation::TaskOutput;
@@ -341,8 +341,17 @@ impl Preparations {
         if let Some((generation, offers)) = proposal
             && job.proposed.replace(next) != Some(next)
         {
+            // Another set would discard the job's stock.
+            let absent_parties = match demand.claim {
+                Some(claim) => claim.absent_parties,
+                None if demand.has_inputs || demand.position.priority.is_due() => {
+                    PartySet::default()
+                }
+                None => find_absent_parties(pass.context, self.roster.get_parameters()),
+            };
             let claim = Claim {
                 attempt: next.attempt,
+                absent_parties,
                 generation,
                 offers,
             };

@@ -10,4 +10,4 @@ pub use recovery::ShareRecovery;
 pub use redundancy::deal_twice;
 pub use section::Section;
 pub(crate) use section::ShareParts;
-pub use segment::{Demand, PartId, Segment, SegmentId};
+pub use segment::{Demand, PartId, Segment, SegmentId, select_absent_parties};

@@ -90,6 +90,8 @@ pub struct SegmentId {
     pub generation: u32,
     /// At least what the stage consumes.
     pub demand: Demand,
+    /// The parties that no dealer seeds, so that more of the others need no correction. See [`select_absent_parties`].
+    pub absent_parties: PartySet,
 }
 
 /// One party's shares of a segment. Each section has at least the size of the [`Demand`].
@@ -313,12 +315,25 @@ impl PartId {
             parameters,
             kind: SECTION_KINDS[section],
             dealer: dealer.to_index(),
+            absent_parties: select_absent_parties(parameters, self.segment.absent_parties)
+                .to_bits(),
             stream: self.get_stream(section),
         }
     }
 
     fn get_stream(&self, section: usize) -> u64 {
         (self.index * (BIT_STREAM + 1) + section) as u64
+    }
+}
+
+/// Returns `parties` if seeding none of them saves much and leaves 2t+1 others, and otherwise the empty set.
+pub fn select_absent_parties(parameters: SharingParameters, parties: PartySet) -> PartySet {
+    let party_count = parameters.party_count;
+    let counts =
+        party_count.div_ceil(ABSENCE_DIVISORS[1]) + 1..=party_count - parameters.get_quorum_size();
+    match counts.contains(&parties.len()) {
+        true => parties,
+        false => PartySet::default(),
     }
 }
 

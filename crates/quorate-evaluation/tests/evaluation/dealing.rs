@@ -118,6 +118,7 @@ fn build_id(field: Field) -> SegmentId {
         generation: 0,
         stage_index: 0,
         demand,
+        absent_parties: PartySet::default(),
     }
 }
 
@@ -139,11 +140,47 @@ fn open_section(
     reconstruct_checked(field, degree, &shares).expect("the shares are consistent")
 }
 
+/// Returns every third party.
+fn select_parties(count: u8) -> PartySet {
+    (0..count).map(|index| PartyId(3 * index)).collect()
+}
+
+#[test]
+fn the_present_parties_of_a_bare_quorum_get_the_fewest_corrections() {
+    let (parameters, absent_parties) = (Cluster::new().roster.get_parameters(), select_parties(5));
+    let part = SegmentId {
+        absent_parties,
+        ..build_id(Field::Prime)
+    }
+    .get_part(0);
+    let present_parties = PartySet::with_all(PARTY_COUNT) - absent_parties;
+    for dealer in present_parties.iter() {
+        let receivers = present_parties.without_party(dealer).iter();
+        let has_correction =
+            |&party: &PartyId| part.get_correction_size_bytes(parameters, dealer, party) > 0;
+        assert_eq!(receivers.filter(has_correction).count(), THRESHOLD - 1);
+    }
+}
+
 #[test]
 fn a_segment_has_elements_bits_and_zeros() {
     let cluster = Cluster::new();
-    for field in [Field::Binary, Field::Prime] {
-        let (id, degree) = (build_id(field), 2 * THRESHOLD);
+    let cases = [
+        (Field::Binary, 0),
+        (Field::Prime, 0),
+        (Field::Binary, 5),
+        (Field::Prime, 4),
+        (Field::Prime, 6),
+    ];
+    for (field, absent_count) in cases {
+        let absent_parties = select_parties(absent_count);
+        let (id, degree) = (
+            SegmentId {
+                absent_parties,
+                ..build_id(field)
+            },
+            2 * THRESHOLD,
+        );
         let segments = cluster.deal_segment(id);
         let elements = open_section(field, THRESHOLD, &segments, 800, |segment| {
             &segment.elements
@@ -225,6 +262,10 @@ fn a_segment_is_repeatable_and_every_field_of_its_id_changes_it() {
             ..id
         },
         SegmentId {
+            absent_parties: PartySet::with_all(1),
+            ..id
+        },
+        SegmentId {
             demand: Demand {
                 zero_bytes: 56,
                 ..id.demand
@@ -264,7 +305,7 @@ fn dealing_and_bundle_match_their_snapshots() {
     ];
     assert_eq!(
         format!("{digests:?}"),
-        "[b4a13fb40e05682b, 937cb6b1e3cee42f]"
+        "[a7e3580f5307e90d, 937cb6b1e3cee42f]"
     );
 }
 

@@ -90,6 +90,7 @@ impl DealtParties {
             stage_index: cluster.parties[0].checkpoint.revealed.len() as u32,
             generation: 0,
             demand: layout.demand,
+            absent_parties: Default::default(),
         });
         for (party, segment) in cluster.parties.iter_mut().zip(&segments) {
             let segment = Some((SegmentLayout::new(stage), segment.clone()));

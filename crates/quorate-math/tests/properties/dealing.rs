@@ -24,6 +24,7 @@ fn deal_and_extract(
             .map(|_| Keystream::new(random.random()))
             .collect();
         let dealing = Dealing {
+            absent_parties: 0,
             field,
             parameters,
             kind,

@@ -38,6 +38,7 @@ fn deal_shares(
     rng: &mut ChaCha8Rng,
 ) -> Vec<Vec<u8>> {
     let dealing = Dealing {
+        absent_parties: 0,
         field,
         parameters,
         kind,

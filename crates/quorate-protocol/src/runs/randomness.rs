@@ -9,8 +9,9 @@ use quorate_api::plan::JobFailure;
 use quorate_circuit::ProgramContext;
 use quorate_engine::decided_plan::Certainty;
 use quorate_engine::engine::{Attempt, DealtSource, Engine, OpenJob, RandomnessSource};
+use quorate_engine::preparation::find_absent_parties;
 use quorate_types::continuity::ContinuityValue;
-use quorate_types::ids::JobDigest;
+use quorate_types::ids::{JobDigest, PartySet};
 
 use super::Resources;
 use crate::context::Context;
@@ -87,6 +88,13 @@ impl Randomness {
         let attempt = Attempt(job.get_claim().map_or(0, |claim| claim.get_attempt()));
         if let Some(pool) = engine.find_pool(job.digest) {
             pool.update_open_job(attempt, job.get_plan().is_some());
+            let awaits_claim = job.is_collecting()
+                && job.get_prepared_program().is_some()
+                && job.iter_input_blobs().next().is_none()
+                && !find_absent_parties(context, directory.get_roster().get_parameters())
+                    .is_empty();
+            let absent_parties = job.get_claim().map(|claim| claim.absent_parties);
+            pool.set_absent_parties(absent_parties.or((!awaits_claim).then(PartySet::default)));
         }
     }
 

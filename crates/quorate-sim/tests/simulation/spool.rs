@@ -268,3 +268,45 @@ fn spooled_binding_serves_no_second_plan() -> TestResult {
     assert!(count_consuming_plans(&simulation.check_secrecy()?) as u64 > JOB_COUNT);
     Ok(())
 }
+
+/// Returns what the responsive parties of 16 deal for an open job, and then finishes it after the others have returned.
+fn count_dealt_bytes(absent_count: u8, has_input: bool) -> TestResult<u64> {
+    let parameters = SharingParameters::with_default_threshold(16);
+    let mut simulation = start_cluster(
+        ClusterConfig::new(parameters.expect("the parameters are allowed")),
+        8,
+    )?;
+    let outage = simulation.start_fault(
+        FaultKind::Kill,
+        select_parties((0..absent_count).map(|index| 3 * index + 1)),
+    );
+    simulation.run_for(Duration::from_secs(2));
+    let shape = ReportShape {
+        counterparty_count: 1024,
+        top_count: 10,
+    };
+    let mut job = JobScript::new("job", shape, BankSet::with_all(16).iter());
+    job.algorithm = TopKAlgorithm::FilterFirst;
+    (job.submissions.iter_mut()).for_each(|submission| submission.delay = Duration::from_secs(20));
+    job.submissions[0].delay *= u32::from(!has_input);
+    simulation.start_job(job);
+    simulation.run_for(Duration::from_secs(12));
+    let size_bytes = get_statistics(&simulation, 0).dealt_sent_bytes;
+    simulation.end_fault(outage);
+    simulation.finish_run()?;
+    assert!(simulation.count_results() > 0);
+    Ok(size_bytes)
+}
+
+#[test]
+#[ignore = "second tier"]
+fn open_job_seeds_only_the_responsive_parties() -> TestResult {
+    let (seeded_bytes, unseeded_bytes) =
+        (count_dealt_bytes(5, false)?, count_dealt_bytes(5, true)?);
+    println!("{seeded_bytes} {unseeded_bytes}");
+    assert!(
+        3 * seeded_bytes < 2 * unseeded_bytes,
+        "{seeded_bytes} against {unseeded_bytes} bytes"
+    );
+    Ok(())
+}

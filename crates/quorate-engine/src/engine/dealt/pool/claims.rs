@@ -25,6 +25,7 @@ pub struct Claim {
     /// The only attempt that may consume the segment.
     pub attempt: Attempt,
     pub demand: Demand,
+    pub absent_parties: PartySet,
     /// Their number is one of [`SegmentId::list_dealer_counts`].
     pub dealers: PartySet,
 }
@@ -73,6 +74,8 @@ impl Decision {
 pub(super) struct Claims {
     job: JobDigest,
     pub continuity: ContinuityGuard,
+    /// Those of the unclaimed segments that this party deals.
+    pub absent_parties: PartySet,
     /// Each claim and its continuity value, by stage index and generation.
     decided: BTreeMap<(u32, u32), (Claim, ContinuityValue)>,
 }
@@ -82,6 +85,7 @@ impl Claims {
         Self {
             job,
             continuity: ContinuityGuard::default(),
+            absent_parties: PartySet::default(),
             decided: BTreeMap::new(),
         }
     }
@@ -94,7 +98,9 @@ impl Claims {
     /// Returns the claim of exactly the segment `id`.
     fn get_claim(&self, id: SegmentId) -> Option<Claim> {
         let &(claim, continuity) = self.decided.get(&(id.stage_index, id.generation))?;
-        (claim.demand == id.demand && continuity == id.continuity).then_some(claim)
+        ((claim.demand, claim.absent_parties, continuity)
+            == (id.demand, id.absent_parties, id.continuity))
+            .then_some(claim)
     }
 
     /// Returns the dealers of `id`, if it is claimed.
@@ -141,7 +147,11 @@ impl Claims {
             return None;
         }
         tracing::debug!(job = ?self.job, stage_index, generation, attempt = claim.attempt.0, dealers = ?claim.dealers, "segment claimed");
-        let id = self.build_segment_id(stage_index, generation, claim.demand)?;
+        let id = self.build_segment_id(
+            stage_index,
+            generation,
+            (claim.demand, claim.absent_parties),
+        )?;
         (continuity == id.continuity).then_some((id, claim.dealers))
     }
 
@@ -160,13 +170,13 @@ impl Claims {
     ) -> Option<SegmentId> {
         let first_generation = get_first_generation(attempt);
         (first_generation..first_generation + EPOCHS_PER_RETRY).find_map(|generation| {
-            let demand = match self.decided.get(&(stage_index, generation)) {
-                None => demand,
+            let shape = match self.decided.get(&(stage_index, generation)) {
+                None => (demand, self.absent_parties),
                 Some((claim, _)) if !self.is_own_claim(attempt, claim) => return None,
                 Some((claim, _)) if is_exact && !claim.demand.covers_demand(demand) => return None,
-                Some((claim, _)) => claim.demand,
+                Some((claim, _)) => (claim.demand, claim.absent_parties),
             };
-            self.build_segment_id(stage_index, generation, demand)
+            self.build_segment_id(stage_index, generation, shape)
         })
     }
 
@@ -179,7 +189,11 @@ impl Claims {
         (self.decided.range((stages.start, 0)..(stages.end, 0)))
             .filter(move |(_, (claim, _))| self.is_own_claim(attempt, claim))
             .filter_map(|(&(stage_index, generation), (claim, _))| {
-                self.build_segment_id(stage_index, generation, claim.demand)
+                self.build_segment_id(
+                    stage_index,
+                    generation,
+                    (claim.demand, claim.absent_parties),
+                )
             })
     }
 
@@ -191,7 +205,7 @@ impl Claims {
         &self,
         stage_index: u32,
         generation: u32,
-        demand: Demand,
+        (demand, absent_parties): (Demand, PartySet),
     ) -> Option<SegmentId> {
         Some(SegmentId {
             job: self.job,
@@ -199,6 +213,7 @@ impl Claims {
             stage_index,
             generation,
             demand,
+            absent_parties,
         })
     }
 }

@@ -98,6 +98,7 @@ impl CorrectionExchange {
             return;
         }
         let parties = context.peers | PartySet::from_iter([context.party]);
+        let responsive_parties = context.get_responsive_parties();
         let due = pool.entries.iter_mut().find_map(|(&id, entry)| {
             let is_open = entry.dealers.is_none()
                 && !entry.spooling.is_unread()
@@ -110,7 +111,10 @@ impl CorrectionExchange {
                 }
                 let repeated = std::mem::take(&mut part.requesters);
                 let receivers = match is_open {
-                    true => repeated | (parties - part.served),
+                    true => {
+                        repeated
+                            | (parties - (id.absent_parties - responsive_parties) - part.served)
+                    }
                     false => repeated,
                 };
                 let is_first = index == 0 && part.served.is_empty() && !receivers.is_empty();

@@ -369,6 +369,7 @@ impl DealerSelector {
                     claim: Claim {
                         attempt: consumer.attempt,
                         demand: id.demand,
+                        absent_parties: id.absent_parties,
                         dealers,
                     },
                 };

@@ -27,6 +27,7 @@ pub(super) const SEGMENT: SegmentId = SegmentId {
     stage_index: 0,
     generation: 0,
     demand: DEMAND,
+    absent_parties: PartySet::EMPTY,
 };
 pub(super) const FORECAST: Forecast = Forecast {
     demand: DEMAND,
@@ -40,6 +41,7 @@ pub(super) fn build_claim(generation: u32, attempt: u32) -> Decision {
         attempt: Attempt(attempt),
         demand: DEMAND,
         dealers: PartySet::with_all(3),
+        absent_parties: PartySet::EMPTY,
     };
     Decision::Claim {
         stage_index: 0,

@@ -113,6 +113,8 @@ pub struct SegmentPool {
     forecast_count: u64,
     /// The lanes of the preparation that the job probably starts from. Its stages are unknown without them.
     pub lane_count: Option<usize>,
+    /// Whether the open job starts to deal only once its preparation has named the absent parties.
+    awaits_absent_parties: bool,
     /// The `lane_count` of the open job's last forecast.
     forecast_lane_count: Option<usize>,
     /// While the open job is settled, its timers run only from this time on.
@@ -130,6 +132,7 @@ impl SegmentPool {
             forecast_count: 0,
             lane_count: Some(1),
             forecast_lane_count: None,
+            awaits_absent_parties: false,
             next_tick_at: Timestamp::default(),
         }
     }
@@ -150,6 +153,14 @@ impl SegmentPool {
             true => self.open_epoch.close_job(),
             false => self.open_epoch.follow_attempt(attempt),
         }
+    }
+
+    /// Sets the parties that the unclaimed segments do not seed, or `None` while they are about to be decided.
+    pub fn set_absent_parties(&mut self, parties: Option<PartySet>) {
+        self.awaits_absent_parties = parties.is_none();
+        let parties = parties.unwrap_or_default();
+        self.state.is_changed |=
+            std::mem::replace(&mut self.state.claims.absent_parties, parties) != parties;
     }
 
     /// Applies a decision that names `continuity`. [`Self::advance_state`] must follow.

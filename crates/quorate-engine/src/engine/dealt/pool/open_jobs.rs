@@ -162,6 +162,7 @@ impl OpenJobs {
             if let Some(lane_count) = pool.lane_count
                 && pool.forecast_lane_count != Some(lane_count)
                 && (is_idle || context.get_wall_time() >= open_job.opening_time)
+                && !pool.awaits_absent_parties
                 && std::mem::take(&mut may_forecast)
             {
                 pool.forecast_lane_count = Some(lane_count);

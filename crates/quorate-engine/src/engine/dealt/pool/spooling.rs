@@ -159,7 +159,11 @@ impl Spooling {
 }
 
 /// Returns whether an open job has nothing left to do for `entry`.
-fn check_settled(entry: &Entry, is_claimable: bool, context: &JobContext) -> bool {
+fn check_settled(
+    (id, entry): (SegmentId, &Entry),
+    is_claimable: bool,
+    context: &JobContext,
+) -> bool {
     let parts = &entry.parts[..entry.active_part_count];
     if entry.dealers.is_some() {
         return entry.is_extracted && (entry.segment.is_some() || entry.spooling.is_spooled());
@@ -167,7 +171,7 @@ fn check_settled(entry: &Entry, is_claimable: bool, context: &JobContext) -> boo
     let dealers = entry.list_holdings()[parts.len() - 1];
     let is_dealt = parts
         .iter()
-        .all(|part| part.served.len() == context.parameters.party_count);
+        .all(|part| (part.served | id.absent_parties).len() == context.parameters.party_count);
     let idle_duration = context.now - entry.requests.get_arrival_time();
     // The last dealers are the slack of the claim, but a slow one must not delay the later jobs.
     let has_dealers = match dealers.len() >= parts[parts.len() - 1].dealer_count {
@@ -193,7 +197,7 @@ pub(super) fn store_entries(
     });
     for (&id, entry) in &mut pool.entries {
         let is_settled = !entry.spooling.is_unread()
-            && check_settled(entry, pool.window.is_claimable(id), context);
+            && check_settled((id, entry), pool.window.is_claimable(id), context);
         if std::mem::replace(&mut entry.spooling.is_settled, is_settled) != is_settled {
             pool.is_changed = true;
             if is_settled && entry.dealers.is_none() && !entry.spooling.is_spooled() {
