@@ -243,7 +243,9 @@ impl Runs {
         resources: &mut Resources,
     ) {
         // A job needs its program before it can have a preparation.
-        self.admit_queued_programs(resources);
+        if (self.preparation_queue).poll_queued_programs(&resources.directory) {
+            self.admit_queued_programs(resources);
+        }
         if !resources.preparations.should_advance(context.now) {
             return;
         }

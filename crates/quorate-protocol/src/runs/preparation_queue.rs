@@ -10,7 +10,7 @@ use quorate_api::job_id::JobId;
 use quorate_types::ids::JobDigest;
 use quorate_types::time::Timestamp;
 
-use crate::directory::Job;
+use crate::directory::{Directory, Job};
 
 /// Each pass reviews this many unchanged jobs, for the changes that no event reports.
 const REVIEWED_JOB_COUNT: usize = 16;
@@ -23,6 +23,8 @@ pub(super) struct PreparationQueue {
     /// The jobs that have left the queue because their preparations are spooled.
     idle_ids: BTreeMap<JobDigest, JobId>,
     last_reviewed_id: Option<JobId>,
+    /// The due jobs that wait for the memory of their programs.
+    queued_program_ids: BTreeSet<JobId>,
     pub next_sweep_at: Timestamp,
 }
 
@@ -34,6 +36,15 @@ pub(super) fn get_ranked_deadline(job: &Job) -> Timestamp {
 impl PreparationQueue {
     pub(super) fn mark_changed(&mut self, id: &JobId) {
         self.changed_ids.insert(id.clone());
+    }
+
+    /// Returns whether a due job waits for the memory of its program. It must precede [`Self::take_reviewed_ids`].
+    pub(super) fn poll_queued_programs(&mut self, directory: &Directory) -> bool {
+        let is_queued = |id: &JobId| directory.get_job(id).is_some_and(Job::is_program_queued);
+        self.queued_program_ids.retain(is_queued);
+        (self.queued_program_ids)
+            .extend(self.changed_ids.iter().filter(|id| is_queued(id)).cloned());
+        !self.queued_program_ids.is_empty()
     }
 
     /// Returns the changed jobs, the idle ones among `needed_jobs`, and the next few of `active_ids`.
