@@ -42,6 +42,7 @@ One file per design decision: the problem, the options, their measurements and w
 - [Extraction from nearly all dealers](dealing-parts.md)
 - [Epochs and share recovery](epochs-and-share-recovery.md)
 - [Masks after a rollback of all disks](continuity.md)
+- [Prepared randomness on disk](spool.md)
 
 ## Privacy and integrity
 

@@ -303,7 +303,7 @@ fn count_dealt_bytes(absent_count: u8, has_input: bool) -> TestResult<u64> {
 fn open_job_seeds_only_the_responsive_parties() -> TestResult {
     let (seeded_bytes, unseeded_bytes) =
         (count_dealt_bytes(5, false)?, count_dealt_bytes(5, true)?);
-    println!("{seeded_bytes} {unseeded_bytes}");
+
     assert!(
         3 * seeded_bytes < 2 * unseeded_bytes,
         "{seeded_bytes} against {unseeded_bytes} bytes"
