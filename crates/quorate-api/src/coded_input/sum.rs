@@ -84,6 +84,11 @@ impl CodedAccumulator {
         }
     }
 
+    /// Returns whether every term has been subtracted again.
+    pub fn is_empty(&self) -> bool {
+        self.terms.is_empty()
+    }
+
     /// Returns a copy of the sum, if it has a term. The copy matches its secret hashes only if it has each input that
     /// its ID names exactly once.
     pub fn copy_sum(&self) -> Option<CodedSum> {

@@ -136,6 +136,94 @@ fn both_forms_and_replacements_mix_in_one_job() -> TestResult {
 }
 
 #[test]
+fn a_job_runs_after_the_replacement_of_its_only_coded_input() -> TestResult {
+    run_in_both_modes(|mut simulation, mut job| {
+        let mut replacement = job.submissions[0].clone();
+        (replacement.input, replacement.is_replacement) = (InputSeed(20), true);
+        replacement.delay = Duration::from_secs(2);
+        job.submissions[3].delay = Duration::from_secs(4);
+        job.submissions.push(replacement);
+        (1..=20).for_each(|input| simulation.forge_input(InputSeed(input), Forgery::Uncoded));
+        simulation.start_job(job);
+        simulation.run_until("the result arrives", TIMEOUT / 3, |simulation| {
+            simulation.count_results() > 0
+        })?;
+        simulation.finish_run().map(drop)
+    })
+}
+
+/// Returns the time from the last receipt to the result, at 100 ms per hop. With a `fault`, its parties stop after its delay.
+fn measure_wait(
+    parameters: SharingParameters,
+    has_coded_inputs: bool,
+    fault: Option<(FaultKind, PartySet, Duration)>,
+) -> TestResult<Duration> {
+    let (hop_time, lead_time) = (Duration::from_millis(100), Duration::from_secs(8));
+    let config = ClusterConfig {
+        latency: hop_time..=hop_time,
+        bank_count: parameters.party_count + 8,
+        ..ClusterConfig::new(parameters)
+    };
+    let banks = BankSet::with_all(config.bank_count);
+    let mut simulation = start_cluster(config, 1)?;
+    let mut job = JobScript {
+        has_coded_inputs,
+        ..JobScript::new("job", SHAPE, banks.iter())
+    };
+    (job.submissions.iter_mut()).for_each(|submission| submission.delay = lead_time);
+    simulation.start_job(job);
+    wait_for_saved_inputs(&mut simulation, banks.len())?;
+    let saved_at = simulation.get_time();
+    if let Some((kind, parties, delay)) = fault {
+        simulation.run_for(delay);
+        simulation.start_fault(kind, parties);
+    }
+    simulation.run_until("the result arrives", TIMEOUT, |simulation| {
+        simulation.count_results() > 0
+    })?;
+    Ok(simulation.get_time() - saved_at)
+}
+
+/// The faults fall into every step of the reduction, among them the one after the selection of the dealers.
+#[test]
+#[ignore = "second tier"]
+fn all_spare_parties_stop_during_the_reduction_and_at_most_triple_the_time() -> TestResult {
+    let dealt = SharingParameters::new(10, 3).and_then(SharingParameters::with_dealt_randomness);
+    [SharingParameters::new(11, 3), dealt]
+        .into_par_iter()
+        .try_for_each(|parameters| {
+            let parameters = parameters.expect("the parameters are allowed");
+            let (no_fault_time, parties) = (
+                measure_wait(parameters, true, None)?,
+                select_parties(7..parameters.party_count as u8),
+            );
+            println!(
+                "{parameters:?} {no_fault_time:?} uncoded {:?} {:?}",
+                measure_wait(parameters, false, None)?,
+                measure_wait(
+                    parameters,
+                    false,
+                    Some((FaultKind::Freeze, parties, Duration::from_millis(200)))
+                )?
+            );
+            (0..8).into_par_iter().try_for_each(|step| {
+                let fault = (
+                    FaultKind::Freeze,
+                    parties,
+                    step * Duration::from_millis(100),
+                );
+                let time = measure_wait(parameters, true, Some(fault))?;
+                println!("{} {step} {time:?}", parameters.is_dealt);
+                assert!(
+                    time <= 3 * no_fault_time,
+                    "time is {time:?} with {fault:?}, and no_fault_time is {no_fault_time:?}"
+                );
+                Ok(())
+            })
+        })
+}
+
+#[test]
 fn the_reports_of_a_set_exchange_their_sum_once() -> TestResult {
     run_in_both_modes(|mut simulation, mut job| {
         let party_count = job.submissions.len();

@@ -68,7 +68,11 @@ impl Accumulator {
 
     /// Returns the current sums of the coded inputs, which later terms do not change.
     pub(super) fn share_coded_sums(&self) -> Vec<Arc<CodedAccumulator>> {
-        self.coded_sums.lock().values().cloned().collect()
+        let sums = self.coded_sums.lock();
+        sums.values()
+            .filter(|sum| !sum.is_empty())
+            .cloned()
+            .collect()
     }
 
     /// Returns the current shares, which later terms do not change.
