@@ -109,6 +109,11 @@ impl Simulation {
         observed.find_content(&observed.specifications.lock()[id])
     }
 
+    /// Returns the header of each input that has been saved so far.
+    pub fn list_input_headers(&self) -> Vec<Digest> {
+        Vec::from_iter(self.observer.needed_data.input_epochs.keys().copied())
+    }
+
     /// Copies the new stores, if `party` is about to be the first to erase an epoch.
     pub(crate) fn observe_retirement(&mut self, party: PartyId) {
         let (chain, observed) = (

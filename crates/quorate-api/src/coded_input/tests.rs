@@ -759,3 +759,29 @@ fn a_repeated_generator_gives_other_pads_and_seeds_under_any_other_challenge() {
         assert!(other_key != key && !other_pads.iter().any(|pad| pads.contains(pad)));
     }
 }
+
+/// The piece of party 0 is the first block, so it verifies only the first of its checksums.
+#[test]
+fn a_piece_with_a_wrong_checksum_of_another_block_does_not_hide_the_correct_pieces() {
+    let mut cluster = Cluster::new(11, ROW_COUNT);
+    let plan = cluster.draw_plan(2).0;
+    let sums = cluster.sum_at_all_parties(&plan, &[]);
+    let (keys, parties) = (cluster.derive_opening_keys(&sums[0]), Vec::from_iter(0..11));
+    let symbols = cluster
+        .collect_symbols((&sums, &keys), 0, &parties)
+        .unwrap();
+    let mut pieces = Fragments::from_iter(parties.iter().map(|&party| {
+        let piece = cluster.parties[party].open_symbol(&sums[party], 0, &symbols[party]);
+        (PartyId(party as u8), piece.unwrap())
+    }));
+    let unmask_rows = |pieces: &Fragments| {
+        let rows = cluster.parties[5].unmask_rows((cluster.layout, &keys[5]), 0, pieces);
+        rows.map(|rows| Digest::from_bytes(&rows))
+    };
+    let (expected, piece) = (unmask_rows(&pieces).unwrap(), &pieces[&PartyId(0)]);
+    let mut checksums = piece.checksums.to_vec();
+    checksums[ELEMENT_BYTES] ^= 1;
+    let corrupted = Fragment::new(piece.data.clone(), checksums.into());
+    pieces.insert(PartyId(0), corrupted);
+    assert_eq!(unmask_rows(&pieces), Ok(expected));
+}

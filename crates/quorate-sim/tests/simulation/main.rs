@@ -7,6 +7,7 @@ mod checker;
 mod chunked_filter;
 mod clocks;
 mod coded_inputs;
+mod coded_sums;
 mod common;
 mod compiler_upgrade;
 mod corrections;

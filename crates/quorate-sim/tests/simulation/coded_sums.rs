@@ -1,0 +1,96 @@
+//! Sums of coded inputs that several jobs have in common, and false reports about their inputs.
+
+use std::time::Duration;
+
+use quorate_api::coded_input::Alterations;
+use quorate_math::SharingParameters;
+use quorate_protocol::message::{DirectoryMessage, Message};
+use quorate_protocol::{ExchangeMessage, ReductionMessage};
+use quorate_sim::altered_client::Forgery;
+use quorate_sim::history::{EventKind, FaultKind, InputSeed};
+use quorate_sim::{ClusterConfig, JobScript, Simulation};
+use quorate_types::ids::{BankSet, PartyId};
+
+use crate::common::{TestResult, select_parties, start_cluster};
+use crate::party_changes::{SECOND, SHAPE, TIMEOUT};
+
+const PERIOD: Duration = Duration::from_secs(20);
+
+fn wait_for_result(simulation: &mut Simulation, id: &'static str) -> TestResult {
+    let is_result = |kind: &_| matches!(kind, EventKind::ResultReceived { job, .. } if job == id);
+    simulation.run_until(id, TIMEOUT, |simulation| {
+        simulation.count_events(is_result) > 0
+    })
+}
+
+/// After an amendment, the carried input of bank 3 is a sum of its own, which is equal in two occurrences.
+fn run_series(has_coded_inputs: bool) -> TestResult {
+    let parameters =
+        SharingParameters::new(4, 1).and_then(SharingParameters::with_dealt_randomness);
+    let simulation = &mut start_cluster(ClusterConfig::new(parameters.expect("allowed")), 1)?;
+    for (occurrence, bank_count) in [(1, 4), (2, 3), (3, 3)] {
+        let id = format!("series@{occurrence}");
+        let mut job = JobScript {
+            has_coded_inputs,
+            allows_corrections: true,
+            deadline: PERIOD,
+            amendment_delays: Vec::from_iter((occurrence == 1).then_some(3 * SECOND)),
+            ..JobScript::new(&id, SHAPE, BankSet::with_all(bank_count).iter())
+        };
+        for submission in &mut job.submissions {
+            submission.input.0 += 10 * occurrence;
+        }
+        simulation.start_job(job);
+    }
+    wait_for_result(simulation, "series@1")?;
+    simulation.run_for(PERIOD + PERIOD / 2);
+    let outage = simulation.start_fault(FaultKind::Kill, select_parties([3]));
+    wait_for_result(simulation, "series@2")?;
+    simulation.end_fault(outage);
+    simulation.run_for(PERIOD / 2);
+    simulation.start_fault(FaultKind::Kill, select_parties([0]));
+    wait_for_result(simulation, "series@3")
+}
+
+#[test]
+fn a_party_that_has_missed_a_job_joins_the_next_one_with_an_equal_sum() {
+    run_series(false).expect("inputs of degree t");
+    run_series(true).expect("coded inputs");
+}
+
+/// The same verdict makes the old parties deny an input in a change of the parties, which then erases it.
+#[test]
+fn one_party_and_its_bank_get_no_other_input_declared_lost() -> TestResult {
+    let parameters = SharingParameters::new(11, 3).expect("allowed");
+    let simulation = &mut start_cluster(ClusterConfig::new(parameters), 1)?;
+    let mut job = JobScript {
+        has_coded_inputs: true,
+        ..JobScript::new("job", SHAPE, BankSet::with_all(11).iter())
+    };
+    job.submissions[10].delay = 6 * SECOND;
+    let alterations = Alterations {
+        wrong_seeds: select_parties(0..4),
+        ..Default::default()
+    };
+    simulation.forge_input(InputSeed(8), Forgery::Coded(alterations));
+    simulation.start_job(job);
+    simulation.run_for(5 * SECOND);
+    let headers = simulation.list_input_headers();
+    assert_eq!(headers.len(), 10);
+    simulation.set_message_filter(move |sender, message| {
+        if let Message::Directory(DirectoryMessage::Reduction(message)) = message
+            && let (PartyId(8), ReductionMessage::Exchange(_, body)) = (sender, message)
+        {
+            *body = ExchangeMessage::Invalid(headers.clone());
+        }
+    });
+    simulation.run_for(TIMEOUT);
+    let status = simulation.fetch_status("job".parse().expect("the ID is valid"), TIMEOUT)?;
+    let cause = format!("{:?}", status.failure);
+    assert!(
+        status.lost_banks.iter().all(|bank| bank == "bank-09") && !cause.contains("bank-01"),
+        "lost_banks={:?}, failure={cause}",
+        status.lost_banks
+    );
+    Ok(())
+}
