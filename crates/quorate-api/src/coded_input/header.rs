@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use quorate_circuit::machine::Buffer;
-use quorate_math::{BlockLayout, CodedScheme, Keystream, PrssSeed, TagHashes};
+use quorate_math::{BlockLayout, CodedScheme, Keystream, PRIME_MODULUS, PrssSeed, TagHashes};
 use quorate_types::ids::{Digest, MemberId, PartyId, append_encoding};
 use quorate_types::roster::Roster;
 use quorate_types::signed::{Signable, Signed};
@@ -124,7 +124,7 @@ impl CodedInput {
             Err(BundleError::WrongBinding)
         } else if commitment.row_count != row_count {
             Err(BundleError::WrongLayout)
-        } else if piece_id != expected.id {
+        } else if piece_id != expected.id || !is_canonical(piece) {
             Err(BundleError::WrongParts)
         } else if !expected.accepts_piece(piece) {
             Err(BundleError::InvalidProof)
@@ -264,6 +264,16 @@ pub(super) fn expand_seeds(
     let mut share = Buffer::new(scheme.count_share_blocks() * layout.get_block_bytes());
     scheme.add_mask_share(party.to_share_index(), seeds, &mut share);
     share
+}
+
+/// A repaired piece is canonical, and must have the name that the header gives it.
+fn is_canonical(piece: &[u8]) -> bool {
+    let words = piece
+        .as_chunks()
+        .0
+        .iter()
+        .map(|&word| u64::from_le_bytes(word));
+    words.max().is_none_or(|word| word < PRIME_MODULUS)
 }
 
 fn hash_tags(tags: &[u8]) -> Digest {

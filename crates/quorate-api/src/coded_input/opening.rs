@@ -149,26 +149,29 @@ impl CodedParty {
     ) -> Result<Buffer, Fault> {
         let layout = layout.select_range(range);
         let hashes = TagHashes::with_checksum(layout);
-        let selected = select_fragments(self.scheme.get_dimension(), pieces, |sender, piece| {
-            (self.has_masked_checksum(&hashes, sender, piece) && piece.is_intact()).then_some(piece)
-        })?;
+        // A piece verifies only some of the checksums that it comes with, so d senders must agree on them.
+        let mut attempts =
+            (pieces.values().map(|piece| &piece.checksums).unique()).map(|checksums| {
+                select_fragments(self.scheme.get_dimension(), pieces, |sender, piece| {
+                    (piece.checksums == checksums
+                        && self.has_masked_checksum(&hashes, sender, piece)
+                        && piece.is_intact())
+                    .then_some(piece)
+                })
+            });
+        let fault = Fault::Senders(pieces.keys().copied().collect());
+        let selected = attempts.find_map(Result::ok).ok_or(fault)?;
         let mut blocks = Buffer::new(layout.block_count * layout.get_block_bytes());
         let symbols = Vec::from_iter(
             selected
                 .iter()
                 .map(|(sender, piece)| (*sender, &piece.data[..])),
         );
-        if !selected
-            .iter()
-            .map(|(_, piece)| &piece.checksums)
-            .all_equal()
-            || self
-                .scheme
-                .write_public_part(self.get_share_index(), &symbols, &mut blocks)
-                .is_err()
-            || !hashes.has_tags(&blocks, &selected[0].1.checksums)
-        {
-            return Err(Fault::Senders(pieces.keys().copied().collect()));
+        self.scheme
+            .write_public_part(self.get_share_index(), &symbols, &mut blocks)
+            .map_err(|_| fault)?;
+        if !hashes.has_tags(&blocks, &selected[0].1.checksums) {
+            return Err(fault);
         }
         FIELD.add_vector(&mut blocks, &expand_mask(keys, layout, range));
         let mut rows = Buffer::new(layout.row_count * ELEMENT_BYTES);

@@ -386,6 +386,19 @@ fn an_upload_is_refused_for_another_signer_binding_size_or_piece() {
 }
 
 #[test]
+fn a_signed_piece_that_no_repair_would_reproduce_is_refused() {
+    let mut cluster = Cluster::new(11, ROW_COUNT);
+    let mut draft = cluster.draw_draft().0;
+    // Piece 0 starts with the public vector.
+    let word = FIELD.read_element(&draft.public, 0) + quorate_math::PRIME_MODULUS;
+    draft.public[..ELEMENT_BYTES].copy_from_slice(&word.to_le_bytes());
+    draft.commitment.piece_digests[0] =
+        Digest::from_bytes(&cluster.scheme.encode_piece(&draft.public, ShareIndex(0)));
+    let input = cluster.sign_draft(draft);
+    assert_eq!(cluster.list_refusing_parties(&input), [0]);
+}
+
+#[test]
 fn no_changed_or_truncated_header_is_accepted() {
     let mut cluster = Cluster::new(4, 3);
     let mut input = cluster.draw_plan(1).0.remove(0);

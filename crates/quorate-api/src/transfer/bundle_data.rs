@@ -36,13 +36,20 @@ impl BundleData {
         self.part_lists.into_iter().map(encode_list).collect()
     }
 
-    /// Returns one encoding for each list of `payload`, if it has one list or `party_count`.
-    pub fn split_payload(payload: Bytes, party_count: usize) -> Option<Vec<Bytes>> {
-        match decode_lists(&payload)?.1.len() {
-            1 => Some(vec![payload]),
-            count if count == party_count => Self::from_payload(&payload).map(Self::into_payloads),
-            _ => None,
+    /// Returns one encoding of `payload` for all parties, or one for each. A coded input gets its pieces here.
+    pub fn split_payload(payload: Bytes, parameters: SharingParameters) -> Option<Vec<Bytes>> {
+        if decode_lists(&payload)?.1.len() == 1 && !Self::is_coded(&payload) {
+            return Some(vec![payload]);
         }
+        let bundle = Self::from_payload(&payload)?.split_public_vector(parameters);
+        [1, parameters.party_count]
+            .contains(&bundle.part_lists.len())
+            .then(|| bundle.into_payloads())
+    }
+
+    /// Returns whether `payload` is a coded input, whose split encodes a piece for each party.
+    pub fn is_coded(payload: &[u8]) -> bool {
+        decode_lists(payload).is_some_and(|(header, _)| CodedInput::is_coded(header))
     }
 
     /// Replaces the public vector of a coded input by one piece per party, and changes no other bundle.

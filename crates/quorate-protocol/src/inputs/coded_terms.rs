@@ -50,9 +50,13 @@ impl CodedTerms {
         for (request, name, piece) in self.loads.remove(&digest).unwrap_or_default() {
             let (party, header) = (self.party.clone(), header.clone());
             context.outbox.spawn_task(request.priority, move || {
-                match party.open_term(digest, &header, &piece) {
+                let open_term = || party.open_term(digest, &header, &piece);
+                // One failure may be a fault in memory, and the verdict on the piece releases it.
+                match open_term() {
                     Ok(term) => InputOutput::CodedTerm(request.consumer, term),
-                    Err(BundleError::WrongParts) if Digest::from_bytes(&piece) == name => {
+                    Err(BundleError::WrongParts)
+                        if open_term().is_err() && Digest::from_bytes(&piece) == name =>
+                    {
                         InputOutput::WrongPiece(digest, request)
                     }
                     Err(error) => InputOutput::Unopened(request, error),

@@ -137,7 +137,7 @@ impl RepairOrder {
             let has_missing_items = resources.content.iter_missing_blobs().next().is_some()
                 || (resources.inputs.get_reshared())
                     .is_some_and(ResharedInputs::has_unmoved_inputs)
-                || resources.reductions.iter_invalid_inputs().next().is_some();
+                || !resources.reductions.list_invalid_inputs().is_empty();
             resources.query_failures(context);
             if std::mem::replace(&mut self.had_missing_items, has_missing_items)
                 || has_missing_items

@@ -1,8 +1,5 @@
 //! The components that runs and client requests act on.
 
-use std::collections::BTreeSet;
-
-use itertools::Itertools;
 use quorate_api::job_id::JobId;
 use quorate_api::names::get_bank_names;
 use quorate_api::plan::{BundleId, InputRecord};
@@ -117,7 +114,7 @@ impl Resources {
 
     /// Returns the banks whose saved inputs to an unended `job` are proven to be gone or unusable.
     pub(crate) fn find_lost_banks(&self, job: &Job) -> BankSet {
-        let invalid_inputs = BTreeSet::from_iter(self.reductions.iter_invalid_inputs());
+        let invalid_inputs = self.reductions.list_invalid_inputs();
         // A plan reads one sharing of a sum, so the inputs cannot replace that.
         let mut sums = (job.get_plan().into_iter())
             .flat_map(|plan| self.reductions.iter_awaited_sums(plan.digest));
@@ -160,14 +157,17 @@ impl Resources {
             (!names.is_empty())
                 .then(|| format!("the saved inputs of {} {cause}", summarize_banks(&names)))
         };
-        let reshared = self.inputs.get_reshared();
+        let (reshared, invalid_inputs) = (
+            self.inputs.get_reshared(),
+            self.reductions.list_invalid_inputs(),
+        );
         describe_inputs(
             &|header| reshared.is_some_and(|inputs| inputs.is_unapproved(header)),
             "cannot move to the current parties without their `quorate roster approve`",
         )
         .or_else(|| describe_inputs(
-            &|header| self.reductions.iter_invalid_inputs().contains(&header),
-            "are unusable: their clients have given wrong seeds to so many parties that no quorum has them all",
+            &|header| invalid_inputs.contains(&header),
+            "are unusable: so many parties report wrong seeds for them that no quorum can add them up",
         ))
     }
 

@@ -294,9 +294,10 @@ impl Uploads {
                     result => (self.transfers).handle_outcome(context, &id, result.err().map(Err)),
                 },
                 Task::Split(id, upload) => {
-                    let party_count = self.roster.get_parties().len();
-                    let is_small = upload.len() <= MAX_INLINE_SPLIT_BYTES;
-                    let split_upload = move || BundleData::split_payload(upload, party_count);
+                    let parameters = self.roster.get_parameters();
+                    let is_small =
+                        upload.len() <= MAX_INLINE_SPLIT_BYTES && !BundleData::is_coded(&upload);
+                    let split_upload = move || BundleData::split_payload(upload, parameters);
                     match is_small {
                         true => self.transfers.handle_copies(context, &id, split_upload()),
                         false => (context.outbox).spawn_task(CLIENT_PRIORITY, move || {

@@ -155,7 +155,6 @@ fn a_job_runs_after_the_replacement_of_its_only_coded_input() -> TestResult {
 /// Returns the time from the last receipt to the result, at 100 ms per hop. With a `fault`, its parties stop after its delay.
 fn measure_wait(
     parameters: SharingParameters,
-    has_coded_inputs: bool,
     fault: Option<(FaultKind, PartySet, Duration)>,
 ) -> TestResult<Duration> {
     let (hop_time, lead_time) = (Duration::from_millis(100), Duration::from_secs(8));
@@ -167,7 +166,7 @@ fn measure_wait(
     let banks = BankSet::with_all(config.bank_count);
     let mut simulation = start_cluster(config, 1)?;
     let mut job = JobScript {
-        has_coded_inputs,
+        has_coded_inputs: true,
         ..JobScript::new("job", SHAPE, banks.iter())
     };
     (job.submissions.iter_mut()).for_each(|submission| submission.delay = lead_time);
@@ -194,17 +193,8 @@ fn all_spare_parties_stop_during_the_reduction_and_at_most_triple_the_time() -> 
         .try_for_each(|parameters| {
             let parameters = parameters.expect("the parameters are allowed");
             let (no_fault_time, parties) = (
-                measure_wait(parameters, true, None)?,
+                measure_wait(parameters, None)?,
                 select_parties(7..parameters.party_count as u8),
-            );
-            println!(
-                "{parameters:?} {no_fault_time:?} uncoded {:?} {:?}",
-                measure_wait(parameters, false, None)?,
-                measure_wait(
-                    parameters,
-                    false,
-                    Some((FaultKind::Freeze, parties, Duration::from_millis(200)))
-                )?
             );
             (0..8).into_par_iter().try_for_each(|step| {
                 let fault = (
@@ -212,8 +202,7 @@ fn all_spare_parties_stop_during_the_reduction_and_at_most_triple_the_time() -> 
                     parties,
                     step * Duration::from_millis(100),
                 );
-                let time = measure_wait(parameters, true, Some(fault))?;
-                println!("{} {step} {time:?}", parameters.is_dealt);
+                let time = measure_wait(parameters, Some(fault))?;
                 assert!(
                     time <= 3 * no_fault_time,
                     "time is {time:?} with {fault:?}, and no_fault_time is {no_fault_time:?}"

@@ -246,6 +246,7 @@ impl DealtSums {
             }) = postcard::from_bytes(value)
                 && (epoch, key.index)
                     == (self.keys.roster.get_epoch(), build_register(id).to_index())
+                && SumSource::Plan(job.clone(), 0).to_exchange_id(id) == id
                 && let Entry::Vacant(entry) = self.decided_sums.entry(id)
             {
                 entry.insert(DecidedSum {

@@ -2,7 +2,7 @@
 //!
 //! A party asks all peers, and continues with the first valid answers. It treats itself as one more peer.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use quorate_api::coded_input::{CodedParty, CodedSum, Fault, Fragment};
@@ -70,7 +70,7 @@ pub(super) struct Exchange {
     /// Whether a job of this party waits for the sum.
     pub is_awaited: bool,
     /// By party, the inputs whose seeds for it are wrong.
-    pub invalid_headers: BTreeMap<PartyId, Vec<Digest>>,
+    pub invalid_headers: BTreeMap<PartyId, BTreeSet<Digest>>,
     id: Digest,
     party: Arc<CodedParty>,
     ranges: Vec<RangeState>,
@@ -127,8 +127,10 @@ impl Exchange {
         self.ranges
             .resize_with(own_sum.sum.layout.count_ranges(), RangeState::default);
         if !own_sum.sum.invalid_headers.is_empty() {
-            (self.invalid_headers)
-                .insert(self.party.keys.party, own_sum.sum.invalid_headers.clone());
+            (self.invalid_headers).insert(
+                self.party.keys.party,
+                own_sum.sum.invalid_headers.iter().copied().collect(),
+            );
         }
         self.own_sum = Some(own_sum);
     }
@@ -191,8 +193,8 @@ impl Exchange {
                     offers.clear();
                 }
             }
-            ExchangeMessage::Invalid(mut headers) => {
-                headers.truncate(MAX_BANK_COUNT);
+            ExchangeMessage::Invalid(headers) => {
+                let headers = headers.into_iter().take(MAX_BANK_COUNT).collect();
                 self.invalid_headers.insert(peer, headers);
             }
         }
@@ -228,7 +230,7 @@ impl Exchange {
                 self.send_control(
                     context,
                     PartySet::from_iter([peer]),
-                    ExchangeMessage::Invalid(headers.clone()),
+                    ExchangeMessage::Invalid(headers.iter().copied().collect()),
                 );
             }
         }

@@ -18,6 +18,18 @@ pub(crate) enum SumSource {
     Input(Digest),
 }
 
+impl SumSource {
+    /// Returns the ID of the exchange of the sum or the opening `id`. Jobs can have equal sums, such as carried inputs,
+    /// and each decides its own sharing. So the last bytes name the job, and the function is idempotent.
+    pub(super) fn to_exchange_id(&self, mut id: Digest) -> Digest {
+        if let Self::Plan(job, _) = self {
+            let job = Digest::from_value("quorate v6 job of a sum", &job.with_report(None));
+            id.0[24..].copy_from_slice(&job.0[24..]);
+        }
+        id
+    }
+}
+
 /// What a [`Fragment`] is.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Step {

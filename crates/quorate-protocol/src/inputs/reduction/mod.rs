@@ -11,6 +11,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use bytes::Bytes;
+use itertools::Itertools;
 use quorate_api::coded_input::{CodedParty, CodedSum};
 use quorate_api::input_shares::InputShares;
 use quorate_api::job_id::JobId;
@@ -110,20 +111,30 @@ impl Reductions {
             .sum()
     }
 
-    /// Yields the inputs with wrong seeds that leave fewer than 2t+1 parties a share of a sum. At least one of the
-    /// parties that say so has intact memory.
-    pub(crate) fn iter_invalid_inputs(&self) -> impl Iterator<Item = &Digest> {
+    /// Returns the inputs with wrong seeds that leave fewer than 2t+1 parties a share of a sum. That fails a job, but
+    /// proves no loss: unless t+1 parties name one input, any party may have named the others falsely.
+    pub(crate) fn list_invalid_inputs(&self) -> BTreeSet<Digest> {
         let SharingParameters {
             party_count,
             threshold,
             ..
         } = self.party.keys.parameters;
-        (self
+        let sums = (self
             .reductions
             .values()
             .map(|reduction| &reduction.exchange.invalid_headers))
-        .filter(move |reports| reports.len() >= (party_count - 2 * threshold).max(threshold + 1))
-        .flat_map(|reports| reports.values().flatten())
+        .filter(|reports| reports.len() >= (party_count - 2 * threshold).max(threshold + 1));
+        BTreeSet::from_iter(sums.flat_map(|reports| {
+            let counts = reports.values().flatten().copied().counts();
+            let min_count = if counts.values().any(|&count| count > threshold) {
+                threshold + 1
+            } else {
+                1
+            };
+            counts
+                .into_iter()
+                .filter_map(move |(header, count)| (count >= min_count).then_some(header))
+        }))
     }
 
     /// Yields the IDs of the sums that `plan` waits for.
@@ -172,7 +183,7 @@ impl Reductions {
         }
         let ids = Vec::from_iter(sums.iter().map(|sum| {
             let (id, keys) = epoch_keys.map(|keys| sum.derive_opening(keys)).unzip();
-            let id = id.unwrap_or(sum.id);
+            let id = source.to_exchange_id(id.unwrap_or(sum.id));
             let reduction = self.insert_reduction(context.now, id, &source, urgency);
             (reduction.exchange.source, reduction.is_current) = (source.clone(), true);
             if reduction.exchange.own_sum.is_none() {
@@ -278,6 +289,7 @@ impl Reductions {
     ) {
         if let ExchangeMessage::Request(request) = &message
             && (request.is_awaited || !request.fragments.is_empty())
+            && request.source.to_exchange_id(id) == id
             && (self.reductions.len() < MAX_EXCHANGE_COUNT || self.reductions.contains_key(&id))
         {
             self.insert_reduction(context.now, id, &request.source, request.urgency);

@@ -319,7 +319,11 @@ impl Network {
                 (node.peak_buffered_bytes).max(node.receiver.get_buffered_bytes());
             match node.receiver.poll_task() {
                 Some(Task::Split(id, upload)) => {
-                    let copies = BundleData::split_payload(upload, PARTY_COUNT);
+                    let copies = BundleData::split_payload(
+                        upload,
+                        quorate_math::SharingParameters::with_default_threshold(PARTY_COUNT)
+                            .unwrap(),
+                    );
                     node.receiver.handle_copies(context, &id, copies);
                 }
                 Some(Task::Store(id, copy)) => node.unwritten_copies.push((id, copy)),
