@@ -15,6 +15,9 @@ tests:
       - {series: 'quorate_failed_reads_total', values: 0x20}
       - {series: 'quorate_corrupted_blobs_total', values: 0x20}
       - {series: 'quorate_is_bbr_enabled', values: 1x20}
+      - {series: 'quorate_is_release_active', values: 1x20}
+      - {series: 'quorate_has_installation_error', values: 0x20}
+      - {series: 'quorate_has_failed_release', values: 0x20}
       - {series: 'quorate_consecutive_failure_count{series="hourly"}', values: 0x20}
       - {series: 'quorate_running_job_count', values: 2x20}
       - {series: 'quorate_finished_jobs_total', values: 0+1x20}
@@ -37,6 +40,9 @@ tests:
       - {series: 'quorate_corrupted_blobs_total', values: 0+1x20}
       - {series: 'quorate_faulty_party{bank="bank-03"}', values: 1x20}
       - {series: 'quorate_is_bbr_enabled', values: 0x20}
+      - {series: 'quorate_is_release_active', values: 0x20}
+      - {series: 'quorate_has_installation_error', values: 1x20}
+      - {series: 'quorate_has_failed_release', values: 1x20}
       - {series: 'quorate_consecutive_failure_count{series="hourly"}', values: 1x20}
       - {series: 'quorate_running_job_count', values: 2x20}
       - {series: 'quorate_finished_jobs_total', values: 9x20}
@@ -45,7 +51,7 @@ tests:
     promql_expr_test:
       - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
         eval_time: 20m
-        exp_samples: [{labels: "{}", value: 13}]
+        exp_samples: [{labels: "{}", value: 16}]
   - name: a restatement that reuses a carried input raises no alert
     interval: 1m
     input_series:

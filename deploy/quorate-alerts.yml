@@ -46,6 +46,20 @@ groups:
         for: 15m
         labels: {severity: warning}
         annotations: {summary: "The party cannot use BBR, so packet loss slows its links."}
+      - alert: QuorateReleaseNotActive
+        expr: quorate_is_release_active == 0
+        for: 1m
+        labels: {severity: critical}
+        annotations: {summary: "The party does not run the active release, and takes no part. See `quorate upgrade status`."}
+      - alert: QuorateInstallationError
+        expr: quorate_has_installation_error == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "The installed release cannot take over. Run `quorate party check`."}
+      - alert: QuorateReleaseFailed
+        expr: quorate_has_failed_release == 1
+        labels: {severity: warning}
+        annotations: {summary: "The parties have returned from the installed release to the previous one."}
       - alert: QuorateReportFailed
         expr: quorate_consecutive_failure_count{series!=""} > 0
         labels: {severity: critical}

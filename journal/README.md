@@ -101,6 +101,7 @@ One file per design decision: the problem, the options, their measurements and w
 
 - [Where the time goes](where-the-time-goes.md)
 - [A trace of each job](job-trace.md)
+- [Upgrading one bank at a time](rolling-upgrades.md)
 - [The top of the hour](top-of-the-hour.md)
 - [Scheduling a burst, with and without faults](scheduling.md)
 - [Direct or coded openings](wire-forms.md)

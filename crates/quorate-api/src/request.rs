@@ -596,6 +596,17 @@ pub struct PartyStatus {
     pub faulty_parties: PartySet,
     /// Its direct links.
     pub links: LinkStatus,
+    /// Its releases, once its process has reported them.
+    pub releases: Option<PartyReleases>,
+}
+
+/// The releases of one party.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PartyReleases {
+    /// The release of its process.
+    pub running_release: String,
+    /// The latest release that its bank has installed, and that has passed its check.
+    pub installed_release: String,
 }
 
 /// The direct links of one party.

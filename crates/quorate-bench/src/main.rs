@@ -18,6 +18,7 @@ mod result_resharing;
 mod resume;
 mod retention;
 mod rolling_restart;
+mod rolling_upgrade;
 mod roster_change;
 mod round;
 mod scenarios;
@@ -52,6 +53,7 @@ async fn main() -> anyhow::Result<ExitCode> {
         | Scenario::Lossy
         | Scenario::Uneven
         | Scenario::HourlySet => hourly::run_hourly(&options).await?,
+        Scenario::RollingUpgrade => rolling_upgrade::run_rolling_upgrade(&options).await?,
         Scenario::RosterChange => roster_change::run_roster_change(&options).await?,
         Scenario::RosterChangeResults => result_resharing::run_result_resharing(&options).await?,
         Scenario::Retention => retention::run_retention(&options).await?,

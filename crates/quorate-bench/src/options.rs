@@ -21,6 +21,13 @@ pub struct Options {
     /// `hourly-faults`, `hourly-cold`, `slow-bank` and `slow-disk` can run that of another release
     #[arg(long, value_name = "FILE")]
     pub executable: Option<PathBuf>,
+    /// The later release of `rolling-upgrade`, from `scripts/build-next-release` [default: a copy of
+    /// the executable that names a later release, with the same compiler and storage format]
+    #[arg(long, value_name = "FILE")]
+    pub next_executable: Option<PathBuf>,
+    /// Parties that `rolling-upgrade` kills when the last bank has installed the release
+    #[arg(long, value_name = "N", default_value_t = 0)]
+    pub failed_parties: usize,
     /// Time from the jobs' creation to the first submission
     #[arg(long, value_name = "DURATION", default_value = "20s", value_parser = humantime::parse_duration)]
     pub lead_time: Duration,
@@ -134,6 +141,8 @@ pub enum Scenario {
     Hundred,
     /// The burst at 31 parties, while every party in turn is killed and restarted
     RollingRestart,
+    /// Every bank in turn installs a later release under 30 series, and then the cluster switches
+    RollingUpgrade,
     /// Memory, disk, start-up and repair with many archived jobs, at 4 parties on loopback
     Retention,
     /// Members and parties join, change their keys and leave under 30 series, with n-(2t+1) parties down

@@ -16,11 +16,11 @@ use crate::options::Options;
 use crate::testbed::Testbed;
 use crate::workload::{ReportWorkload, Workload};
 
-const DEFAULT_SERIES_COUNT: u16 = 30;
-const PERIOD: Duration = Duration::from_secs(25);
+pub const DEFAULT_SERIES_COUNT: u16 = 30;
+pub const PERIOD: Duration = Duration::from_secs(25);
 const DEADLINE: Duration = Duration::from_secs(15);
 /// During a change of the parties, the series start their submissions evenly over this time, which includes the seal.
-const SUBMISSION_SPREAD: Duration = Duration::from_secs(8);
+pub const SUBMISSION_SPREAD: Duration = Duration::from_secs(8);
 const RECIPIENT_NAME: &str = "supervisor";
 
 /// Makes one change per occurrence, during the submissions. `change` is the time from the start of the last
@@ -188,7 +188,7 @@ async fn change_parties(
     Ok(measurement)
 }
 
-async fn create_series(
+pub async fn create_series(
     testbed: &Testbed,
     workload: &dyn Workload,
     count: u16,

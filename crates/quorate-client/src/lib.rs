@@ -69,3 +69,4 @@ pub use state::listing::ListOptions;
 pub use state::status::{ExpiringInput, JobStatus, format_time};
 pub use state::summary::{JobDescription, JobSummary, ReportSummary, SetReportSummary};
 pub use state::trace::{BankTimes, JobTrace, Load, PartyTimes, PhaseTrace};
+pub use state::upgrade::{PartyRelease, UpgradeStatus};

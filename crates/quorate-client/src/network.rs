@@ -64,6 +64,11 @@ impl ClientSetup {
         })
     }
 
+    /// Returns the organization's key, and the latest roster that it has stored.
+    pub fn get_membership(&self) -> &Membership {
+        &self.membership
+    }
+
     /// Tells the processes in [`crate::SubmissionTurn::wait_for_turn`] how many may have a turn.
     pub fn publish_turn_count(&self, config_path: &Path) {
         let turn_count = count_turns(&self.membership.roster, self.membership.member);

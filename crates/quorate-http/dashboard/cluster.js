@@ -65,6 +65,7 @@ function createPartyRow(party, index, organization) {
     party.active_job_count,
     party.missing_blob_count,
   ];
+  const { running_release: running, installed_release: installed } = party;
   const stopAnswer = party.is_safe_to_stop ? "yes" : "no";
   return createElement(
     party.name === organization.name ? "tr.selected" : "tr",
@@ -74,6 +75,7 @@ function createPartyRow(party, index, organization) {
     createElement("td", {}, createBadge(tone, state)),
     numbers.map((number) => createElement("td.number", {}, party.is_responsive ? number : "–")),
     createElement("td", {}, party.is_responsive ? stopAnswer : "–"),
+    createElement("td", {}, running === installed ? (running ?? "–") : `${running} (${installed} installed)`),
   );
 }
 
@@ -106,7 +108,7 @@ export function renderCluster(status, organization) {
     for (const id of ["summary", "parties", "links"]) replaceContent(id);
     return;
   }
-  const headings = [">#", "Party", "State", ">Response ms", ">Peers", ">Jobs", ">Missing blobs", "May stop"];
+  const headings = [">#", "Party", "State", ">Response ms", ">Peers", ">Jobs", ">Missing blobs", "May stop", "Release"];
   const rows = status.parties.map((party, index) => createPartyRow(party, index, organization));
   replaceContent("summary", ...createSummary(status, organization));
   replaceContent("parties", createTable(headings, rows));

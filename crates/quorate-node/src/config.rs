@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::NodeError;
 use crate::storage::StorageConfig;
+use crate::upgrade::select_written_format;
 
 pub(crate) const NO_PARTY_CAUSE: &str =
     "identity_file holds the key of a member that is not a bank with a party";
@@ -61,6 +62,7 @@ impl NodeConfig {
         let chain =
             (config.storage).load_chain(files.roster_file.roster.clone(), &files.identities)?;
         let roster = chain.get_roster();
+        select_written_format(&config.storage, roster)?;
         if let Err(cause) = files.validate_address_names(roster) {
             tracing::warn!("{cause}: the address applies once a change adds that party");
         }

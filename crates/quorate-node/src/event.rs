@@ -11,6 +11,7 @@ use tokio::sync::{mpsc, oneshot};
 
 use crate::metrics::ProcessState;
 use crate::storage::StorageEvent;
+use crate::upgrade::UpgradeEvent;
 
 /// An input of the event loop.
 pub(crate) enum Event {
@@ -26,6 +27,7 @@ pub(crate) enum Event {
     StoreTaskEnded,
     /// Whether the peers have confirmed the [`crate::first_start::FirstStart`] of the epoch.
     BootstrapChecked(Digest, bool),
+    Upgrade(UpgradeEvent),
     Inspect(oneshot::Sender<ProcessState>),
     Shutdown,
 }

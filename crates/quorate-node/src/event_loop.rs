@@ -1,7 +1,7 @@
 //! The task that owns the [`Host`]: it feeds events in and performs the actions that come out.
 
 use std::ops::ControlFlow;
-
+use std::process::Command;
 use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
@@ -19,6 +19,7 @@ use crate::epoch::TaskRunner;
 use crate::event::Event;
 use crate::layout::Layout;
 use crate::metrics::{ProcessState, Snapshot};
+use crate::upgrade::{UpgradeDriver, UpgradeEvent};
 use crate::usage::UsageMeter;
 
 /// The event loop yields to the connections on its thread after running for this long.
@@ -35,42 +36,62 @@ pub(crate) struct EventLoop {
     pub is_layout_current: bool,
     pub tasks: TaskRunner,
     pub receiver: UnboundedReceiver<Event>,
+    pub upgrade: UpgradeDriver,
     pub usage_meter: UsageMeter,
     pub busy_time: Duration,
     pub busy_time_at_yield: Duration,
 }
 
 impl EventLoop {
-    /// Runs until [`Event::Shutdown`], or until the party is removed.
-    pub(crate) async fn run_until_shutdown(&mut self) -> ControlFlow<()> {
+    /// Runs until [`Event::Shutdown`], until the party is removed, or until a command must replace the process.
+    pub(crate) async fn run_until_shutdown(&mut self) -> ControlFlow<Option<Command>> {
         self.handle_tick();
+        self.advance_upgrade()?;
         let mut ticker = create_ticker(TICK_INTERVAL);
         let (mut next_measurement_at, mut member_at) = (Instant::now(), Instant::now());
         loop {
             tokio::select! {
-                            biased;
-                            _ = ticker.tick() => {
-                                // The timers must not count a peer as silent whose message is in the queue.
-                                self.handle_queued_events().await?;
-                                if Instant::now() >= next_measurement_at {
-                                    next_measurement_at = Instant::now() + LINK_MEASUREMENT_INTERVAL;
-                                    self.measure_resources();
-                                    if !self.is_layout_current {
-                                        self.update_layout();
-                                    } else if !self.host.is_removed() {
-            member_at = Instant::now();
-            } else if member_at.elapsed() >= REMOVAL_EXIT_DELAY {
-                                        tracing::info!("the party has been removed");
-                                        return ControlFlow::Break(());
-                                    }
-                                }
-                                self.handle_tick();
-                            }
-                            Some(event) = self.receiver.recv() => {
-                                self.handle_event(event)?;
-                                self.handle_queued_events().await?;
-                            }
+                biased;
+                _ = ticker.tick() => {
+                    // The timers must not count a peer as silent whose message is in the queue.
+                    self.handle_queued_events().await?;
+                    if Instant::now() >= next_measurement_at {
+                        next_measurement_at = Instant::now() + LINK_MEASUREMENT_INTERVAL;
+                        self.measure_resources();
+                        if !self.is_layout_current {
+                            self.update_layout();
+                        } else if !self.host.is_removed() {
+                            member_at = Instant::now();
+                        } else if member_at.elapsed() >= REMOVAL_EXIT_DELAY {
+                            tracing::info!("the party has been removed");
+                            return ControlFlow::Break(None);
                         }
+                        self.advance_upgrade()?;
+                    }
+                    self.handle_tick();
+                }
+                Some(event) = self.receiver.recv() => {
+                    self.handle_event(event)?;
+                    self.handle_queued_events().await?;
+                }
+            }
+        }
+    }
+
+    fn advance_upgrade(&mut self) -> ControlFlow<Option<Command>> {
+        if let Some(port) = self.layout.find_port()
+            && let Err(error) = self.upgrade.update_endpoints(&self.host, port)
+        {
+            tracing::error!(%error, "cannot exchange releases with the peers");
+        }
+        (self.upgrade).handle_tick(self.clock.read_time(), &mut self.host);
+        self.check_restart()
+    }
+
+    fn check_restart(&self) -> ControlFlow<Option<Command>> {
+        match self.upgrade.poll_restart() {
+            None => ControlFlow::Continue(()),
+            command => ControlFlow::Break(command),
         }
     }
 
@@ -95,7 +116,7 @@ impl EventLoop {
     }
 
     /// Handles the events that are queued at the time of the call.
-    async fn handle_queued_events(&mut self) -> ControlFlow<()> {
+    async fn handle_queued_events(&mut self) -> ControlFlow<Option<Command>> {
         for _ in 0..self.receiver.len() {
             if let Ok(event) = self.receiver.try_recv() {
                 self.handle_event(event)?;
@@ -141,7 +162,7 @@ impl EventLoop {
         self.busy_time += started_at.elapsed();
     }
 
-    fn handle_event(&mut self, event: Event) -> ControlFlow<()> {
+    fn handle_event(&mut self, event: Event) -> ControlFlow<Option<Command>> {
         let started_at = Instant::now();
         let now = self.clock.read_time();
         match event {
@@ -174,8 +195,15 @@ impl EventLoop {
             Event::Chain(sender, answer) => self.host.handle_chain_answer(sender, answer),
             Event::UploadedRoster(roster) => self.host.handle_uploaded_roster(now, roster),
             Event::StoreTaskEnded => self.update_layout(),
+            Event::Upgrade(event) => {
+                if matches!(event, UpgradeEvent::Request(..)) {
+                    self.upgrade.handle_tick(now, &mut self.host);
+                }
+                self.upgrade.handle_event(now, event);
+                self.check_restart()?;
+            }
             Event::Inspect(reply) => drop(reply.send(self.get_process_state())),
-            Event::Shutdown => return ControlFlow::Break(()),
+            Event::Shutdown => return ControlFlow::Break(None),
         }
         self.perform_actions();
         self.busy_time += started_at.elapsed();
@@ -225,6 +253,7 @@ impl EventLoop {
             quorum_size: party.get_roster().get_parameters().get_quorum_size(),
             outcomes: party.summarize_outcomes(),
             roster: party.get_roster().clone(),
+            releases: self.upgrade.get_report().clone(),
             is_fenced: io.endpoint.is_fenced(),
             is_bbr_enabled: io.endpoint.get_congestion_control_error().is_none(),
             traffic: self.layout.sum_traffic(),

@@ -200,6 +200,11 @@ impl Layout {
         }
     }
 
+    /// Returns the files and the port of the process, once it has a role.
+    pub(crate) fn find_port(&self) -> Option<(&MemberFiles, &Listener)> {
+        Some((&self.files, self.listener.as_ref()?))
+    }
+
     pub(crate) fn send_frame(&self, link: LinkId, receivers: PartySet, frame: &LinkFrame) {
         if let Some(endpoint) = self.links.get(&link) {
             endpoint.send_frame(receivers, frame);
@@ -262,7 +267,7 @@ impl Layout {
         let (roster, epoch) = (&role.roster, role.roster.get_epoch());
         tracing::info!(
             party = %role.party,
-            version = env!("CARGO_PKG_VERSION"),
+            version = %quorate_release::get_own_release(),
             listen_address = %self.listen_address,
             roster_fingerprint = %roster.get_fingerprint(),
             incarnation = stored.incarnation,

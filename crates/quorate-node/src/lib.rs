@@ -25,6 +25,7 @@ mod space_probe;
 mod startup;
 pub mod storage;
 mod store_task;
+mod upgrade;
 mod usage;
 
 pub use bootstrap::{bootstrap_party, create_first_store};
@@ -33,3 +34,4 @@ pub use data_loss::accept_data_loss;
 pub use error::NodeError;
 pub use process::{disable_core_dumps, disable_huge_pages};
 pub use startup::run_party;
+pub use upgrade::{build_executable_path, check_party, run_check, select_executable};

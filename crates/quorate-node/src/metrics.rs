@@ -13,6 +13,7 @@ use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use prometheus_client::registry::Registry;
 use quorate_api::names::{get_bank_name, get_bank_names, get_party_names};
 use quorate_protocol::party::{PartyStatistics, SeriesOutcomes};
+use quorate_release::{Decision, Report};
 use quorate_transport::Traffic;
 use quorate_types::ids::BankId;
 use quorate_types::roster::Roster;
@@ -60,6 +61,7 @@ pub(crate) struct Snapshot {
     pub outcomes: Vec<SeriesOutcomes>,
     /// Names the banks and the parties.
     pub roster: Roster,
+    pub releases: Report,
     pub is_fenced: bool,
     pub is_bbr_enabled: bool,
     pub traffic: Traffic,
@@ -229,8 +231,41 @@ impl Snapshot {
         );
         statistics::register_counters(&mut registry, &self.all_parties);
         statistics::register_gauges(&mut registry, &self.party);
+        self.register_releases(&mut registry);
         self.register_outcomes(&mut registry);
         encode_registry(&registry)
+    }
+
+    fn register_releases(&self, registry: &mut Registry) {
+        let (report, decision) = (&self.releases, self.releases.decision.as_ref());
+        let active_release = decision.map_or(&report.running_release, Decision::get_active_release);
+        let labels = [
+            ("running_release", report.running_release.to_string()),
+            ("installed_release", report.installed_release.to_string()),
+            ("active_release", active_release.to_string()),
+        ];
+        let releases = Family::<_, Gauge>::default();
+        releases.get_or_create(&labels).set(1);
+        registry.register("releases", "1, with the releases as labels", releases);
+        for (name, help, value) in [
+            (
+                "is_release_active",
+                "0 while the party lacks the active release, or that crashes",
+                *active_release == report.running_release,
+            ),
+            (
+                "has_installation_error",
+                "1 if the installed executable has failed its check",
+                report.installation_error.is_some(),
+            ),
+            (
+                "has_failed_release",
+                "1 if the parties have returned from the installed release to the previous one",
+                decision.and_then(Decision::get_failed_release) == Some(&report.installed_release),
+            ),
+        ] {
+            registry.register(name, help, ConstGauge::new(f64::from(value)));
+        }
     }
 
     fn register_outcomes(&self, registry: &mut Registry) {
@@ -349,6 +384,7 @@ mod tests {
                 &mut rand::rng(),
             )
             .0,
+            releases: Report::new(quorate_release::get_own_release().clone()),
             is_fenced: false,
             is_bbr_enabled: true,
             traffic: Traffic::default(),

@@ -3,6 +3,7 @@
 use std::io;
 use std::num::NonZeroUsize;
 use std::path::Path;
+use std::process::Command;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -23,15 +24,17 @@ use crate::layout::Layout;
 use crate::listener::bind_listener;
 use crate::pool::ComputePool;
 use crate::storage::PartyStores;
+use crate::upgrade::UpgradeDriver;
 use crate::{NodeConfig, NodeError, monitoring, process};
 
 /// Bounds the time for which busy connections delay the event loop on their thread.
 const TASK_POLLS_PER_EVENT_LOOP_POLL: u32 = 24;
 
 /// Runs the party that the file at `config_path` configures, until SIGTERM, SIGINT or its removal.
+/// At a switch to another release, it returns the command that must replace the process.
 ///
 /// It takes over the process: it installs signal handlers, and a panic on any thread aborts.
-pub fn run_party(config_path: &Path) -> Result<(), NodeError> {
+pub fn run_party(config_path: &Path) -> Result<Option<Command>, NodeError> {
     let (config, files, chain) = NodeConfig::load_file(config_path)?;
     if (files.build_membership(chain.get_roster()))
         .is_ok_and(|own| own.roster.get_bank(own.member).is_none())
@@ -63,6 +66,12 @@ pub fn run_party(config_path: &Path) -> Result<(), NodeError> {
         .flatten();
     let unconfirmed_roster = intact_chain.is_some().then(|| chain.get_roster().clone());
     let chain = intact_chain.unwrap_or(chain);
+    let upgrade = UpgradeDriver::new(
+        config_path,
+        &config.storage,
+        chain.get_roster(),
+        sender.clone(),
+    )?;
     let mut host = Host::new(settings, chain, files.identities.clone(), || {
         Entropy::System
     });
@@ -95,16 +104,17 @@ pub fn run_party(config_path: &Path) -> Result<(), NodeError> {
             compute_time_us: Arc::default(),
         },
         receiver,
+        upgrade,
         usage_meter: crate::usage::UsageMeter::new(core_count),
         busy_time: Duration::ZERO,
         busy_time_at_yield: Duration::ZERO,
     };
-    let _ = runtime.block_on(event_loop.run_until_shutdown());
+    let outcome = runtime.block_on(event_loop.run_until_shutdown());
     drop((event_loop, runtime_context));
     // A name lookup that is still running must not delay the exit.
     runtime.shutdown_background();
     tracing::info!("stopped");
-    Ok(())
+    Ok(outcome.break_value().flatten())
 }
 
 /// With an `io_thread_count` of 1, the connections run on the thread of the event loop, so a message

@@ -138,6 +138,11 @@ impl<'a> Inventory<'a> {
         (self.iter_missing_items()).all(|item| matches!(item.kind, Input | Share | PendingResult))
     }
 
+    /// Returns whether no item is missing but the results of unfinished jobs.
+    pub(crate) fn has_stored_items(&self) -> bool {
+        (self.iter_missing_items()).all(|item| matches!(item.kind, ItemKind::PendingResult))
+    }
+
     /// Returns whether no item is missing or lost. Otherwise a retired store may have the only copy.
     pub(crate) fn holds_all_items(&self) -> bool {
         self.iter_items().next().is_none()

@@ -3,6 +3,7 @@
 mod components;
 mod epochs;
 mod event;
+mod upgrade;
 
 use std::collections::VecDeque;
 use std::ops::Range;

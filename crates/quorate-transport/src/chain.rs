@@ -181,7 +181,7 @@ async fn run_step<T>(step: impl Future<Output = std::io::Result<T>>) -> Result<T
 /// Why [`fetch_chain`] has no answer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum FetchError {
-    /// The party knows neither the key nor the chain, or has another wire version.
+    /// The party knows neither the key nor the chain, or has another protocol.
     Refused,
     /// The connection failed or timed out, which proves nothing about the key.
     Unanswered,

@@ -18,6 +18,7 @@ use quorate_types::ids::{DisplayNames, MemberId, PartyId};
 use rand::Rng;
 use rustls::pki_types::ServerName;
 use rustls::{ClientConfig, ServerConfig};
+use tokio::io::AsyncReadExt;
 use tokio::net::lookup_host;
 use tokio::time::Instant;
 use tokio_rustls::{TlsConnector, TlsStream};
@@ -28,13 +29,16 @@ use self::dial::race_addresses;
 pub(crate) use self::sockets::{Socket, SocketFactory};
 use crate::config::TransportConfig;
 use crate::error::{ConnectionError, TransportError};
-use crate::tls::{ConnectionKind, TlsIdentity, check_version};
+use crate::tls::{ConnectionKind, TlsIdentity, decode_release, is_release_name};
 
 /// The limit on the TCP and TLS handshakes together. It excludes the name lookup, which has the
 /// resolver's own timeouts: with glibc, one unresponsive name server already takes this long.
 pub(crate) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 
 const MIN_REDIAL_DELAY: Duration = Duration::from_millis(25);
+
+/// The limit on the answer of a listener with another protocol.
+const MAX_RELEASE_BYTES: u64 = 255;
 
 /// The capacity of a `PartySet`.
 const MAX_PARTY_COUNT: usize = 128;
@@ -184,7 +188,6 @@ impl Connector {
         stream: &Stream,
     ) -> Result<(MemberId, ConnectionKind), ConnectionError> {
         let session = stream.get_ref().1;
-        session.alpn_protocol().map_or(Ok(()), check_version)?;
         (self.identity.identify_session(session))
             .ok_or(ConnectionError::Violation("the handshake has no hello"))
     }
@@ -200,9 +203,32 @@ async fn run_handshakes(
         // The pinned key identifies the server, so the name is not used.
         let name = ServerName::from(Ipv4Addr::UNSPECIFIED);
         let stream = TlsConnector::from(Arc::new(config)).connect(name, socket);
-        Ok((stream.await?.into(), address))
+        let mut stream = Stream::from(stream.await?);
+        check_remote_protocol(&mut stream).await?;
+        Ok((stream, address))
     })
     .await
+}
+
+/// Fails with the release of a listener that has selected another name than the hello.
+async fn check_remote_protocol(stream: &mut Stream) -> Result<(), ConnectionError> {
+    let name = stream.get_ref().1.alpn_protocol().unwrap_or_default();
+    let release = if is_release_name(name) {
+        let mut text = String::new();
+        stream
+            .take(MAX_RELEASE_BYTES)
+            .read_to_string(&mut text)
+            .await?;
+        Some(
+            text.parse()
+                .or(Err(ConnectionError::Violation("invalid release")))?,
+        )
+    } else {
+        decode_release(name)
+    };
+    release.map_or(Ok(()), |release| {
+        Err(ConnectionError::Release(Some(release)))
+    })
 }
 
 /// Fails if `step` takes longer than [`HANDSHAKE_TIMEOUT`].

@@ -2,8 +2,9 @@
 
 use std::io;
 
+use quorate_release::{Release, get_own_release};
+
 use crate::emulation::LinksError;
-use crate::tls::WIRE_VERSION;
 
 /// The cause of an endpoint's failure to start.
 #[derive(Debug, thiserror::Error)]
@@ -28,9 +29,10 @@ pub enum TransportError {
     Links(#[from] LinksError),
 }
 
-/// The reason of a refusal by an end that has no endpoint for the dialer's fingerprint and wire version.
-pub const HELLO_REFUSAL_REASON: &str =
-    "the two ends have different roster fingerprints or wire versions";
+/// The reason of a refusal by an end that has no endpoint for the dialer's fingerprint.
+pub const HELLO_REFUSAL_REASON: &str = "the two ends have different roster fingerprints";
+/// The start of the reason of a refusal by an end with another protocol.
+pub const RELEASE_REFUSAL_PREFIX: &str = "the remote end runs release ";
 
 /// The reason of a refusal by an end whose roster lacks the dialer's key.
 pub const KEY_REFUSAL_REASON: &str = "the remote end does not accept this identity key";
@@ -75,15 +77,25 @@ pub(crate) enum ConnectionError {
     /// This process became fenced.
     #[error("this process is fenced")]
     Fenced,
-    /// The remote end has this wire version.
-    #[error(
-        "the remote end has wire version {0}, and this program has wire version {WIRE_VERSION}: \
-         upgrade the older one"
-    )]
-    Version(u32),
+    /// The remote end has another protocol, and this release if it is known.
+    #[error("{}", describe_release_mismatch(.0.as_ref()))]
+    Release(Option<Release>),
     /// The remote end broke the wire format or a limit.
     #[error("protocol violation: {0}")]
     Violation(&'static str),
+}
+
+fn describe_release_mismatch(remote_release: Option<&Release>) -> String {
+    let own_release = get_own_release();
+    let remedy = match remote_release {
+        Some(release) if release > own_release => format!("install release {release} here"),
+        Some(release) if release == own_release => "install the same build at both ends".to_owned(),
+        _ => format!("use that release here until the remote end runs {own_release}"),
+    };
+    let remote_release = remote_release.map_or("0.4.0 or earlier".to_owned(), Release::to_string);
+    format!(
+        "{RELEASE_REFUSAL_PREFIX}{remote_release}, and this program is release {own_release}, which has another protocol; {remedy}"
+    )
 }
 
 impl ConnectionError {
@@ -98,7 +110,7 @@ impl ConnectionError {
                     "this organization has reached its limit of client connections".into(),
                 );
             }
-            Self::Version(_) | Self::Duplicate => return Some(self.to_string()),
+            Self::Release(_) | Self::Duplicate => return Some(self.to_string()),
             _ => return None,
         };
         let reason = match error.get_ref()?.downcast_ref()? {

@@ -24,6 +24,7 @@ pub mod membership;
 mod party;
 mod queue;
 mod reassembly;
+mod releases;
 mod tcp_statistics;
 mod ticker;
 mod tls;
@@ -35,9 +36,13 @@ pub use client::{ClientEndpoint, ClientEvent, Dialing};
 pub use config::{MAX_CLIENT_CONNECTIONS_PER_MEMBER, MAX_MESSAGE_BYTES, TransportConfig};
 pub use descriptors::compute_descriptor_share;
 pub use emulation::{LinkChange, LinkSelection, Links, LinksError, PathConditions};
-pub use error::{HELLO_REFUSAL_REASON, KEY_REFUSAL_REASON, TransportError, WRONG_PARTY_REASON};
+pub use error::{
+    HELLO_REFUSAL_REASON, KEY_REFUSAL_REASON, RELEASE_REFUSAL_PREFIX, TransportError,
+    WRONG_PARTY_REASON,
+};
 pub use inbound::InboundFrame;
 pub use listener::Listener;
 pub use party::{FENCE_REASON, PartyEndpoint, PartyEvent, PeerStatus};
 pub use reassembly::decode_stream;
+pub use releases::{ReleaseDialer, ReleaseServer};
 pub use ticker::create_ticker;

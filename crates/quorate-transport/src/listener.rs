@@ -6,8 +6,10 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use quorate_release::get_own_release;
 use quorate_types::ids::{Digest, MemberId};
 use rustls::server::Acceptor;
+use tokio::io::AsyncWriteExt;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio_rustls::LazyConfigAcceptor;
@@ -16,7 +18,9 @@ use tokio_util::sync::{CancellationToken, DropGuard};
 use crate::connector::{Connector, SocketFactory, Stream, apply_handshake_timeout};
 use crate::descriptors::compute_descriptor_share;
 use crate::error::{ConnectionError, TransportError};
-use crate::tls::{ConnectionKind, check_version, decode_fingerprint};
+use crate::tls::{
+    ConnectionKind, decode_fingerprint, decode_release, has_other_protocol, is_release_name,
+};
 
 /// The number of accepted sockets that may be unauthenticated, and the length of the accept queue.
 const MAX_PENDING_HANDSHAKES: usize = 2048;
@@ -139,15 +143,29 @@ impl ListenerState {
     async fn dispatch_socket(&self, socket: TcpStream) -> Result<(), ConnectionError> {
         let socket = self.sockets.wrap_accepted_socket(socket).await?;
         let start = LazyConfigAcceptor::new(Acceptor::default(), socket).await?;
-        let hello = start.client_hello().alpn().and_then(|mut all| all.next());
-        let version_check = hello.map_or(Ok(()), check_version);
-        let service = (self.find_service(hello.and_then(decode_fingerprint)))
+        let names = Vec::from_iter(start.client_hello().alpn().into_iter().flatten());
+        let hello = names.first().copied().unwrap_or_default();
+        let service = (self.find_service(decode_fingerprint(hello)))
             .ok_or(ConnectionError::Violation("the port has no endpoint"))?;
         let connector = service.get_connector();
-        // With another version or fingerprint, this sends the alert that refuses the hello.
-        let stream = start.into_stream(connector.server_config.clone()).await;
-        version_check?;
-        let stream = stream?.into();
+        if has_other_protocol(hello) {
+            let release_name = names.iter().copied().find(|name| is_release_name(name));
+            let release = decode_release(release_name.unwrap_or(hello));
+            let mut config = rustls::ServerConfig::clone(&connector.server_config);
+            config
+                .alpn_protocols
+                .extend(release_name.map(<[u8]>::to_vec));
+            if let Ok(mut stream) = start.into_stream(config.into()).await {
+                (stream.write_all(get_own_release().to_string().as_bytes())).await?;
+                stream.shutdown().await?;
+            }
+            return Err(ConnectionError::Release(release));
+        }
+        // With another fingerprint, this sends the alert that refuses the hello.
+        let stream = start
+            .into_stream(connector.server_config.clone())
+            .await?
+            .into();
         let (member, kind) = connector.identify_stream(&stream)?;
         service.start_connection(AcceptedConnection {
             stream,
@@ -183,7 +201,7 @@ mod tests {
     }
 
     #[tokio::test]
-    async fn wire_version_1_is_refused_in_both_directions_with_both_versions_named() {
+    async fn another_protocol_is_refused_in_both_directions_with_both_releases_named() {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let address = listener.local_addr().unwrap();
         let signing_key = SigningKey::from_bytes(&[1; 32]);
@@ -202,7 +220,7 @@ mod tests {
         let connector = Arc::new(connector);
         dispatcher.add_service(&connector);
         let kind = ConnectionKind::Client;
-        let old_hellos = vec![format!("quorate/1/{roster_fingerprint}/client").into_bytes()];
+        let old_hellos = vec![format!("quorate/5/{roster_fingerprint}/client").into_bytes()];
         let accept_socket = async || listener.accept().await.unwrap().0;
 
         let mut old_server = connector.identity.build_server_config().unwrap();
@@ -225,12 +243,34 @@ mod tests {
         );
 
         assert!(old_outcome.is_err());
+        let own_release = get_own_release();
         for error in [dialed.err(), accepted.err()] {
             let reason = error.unwrap().get_refusal_reason().unwrap();
-            let version = crate::tls::WIRE_VERSION;
-            let expected =
-                format!("has wire version 1, and this program has wire version {version}");
+            let expected = format!("runs release 0.5.0, and this program is release {own_release}");
             assert!(reason.contains(&expected), "{reason}");
         }
+
+        let later_client = connector
+            .identity
+            .build_client_config(Some(MemberId(0)), kind);
+        let mut later_client = later_client.unwrap();
+        later_client.alpn_protocols = vec![
+            format!("quorate/client-99/{roster_fingerprint}/client").into_bytes(),
+            b"quorate/release/99.0.0".to_vec(),
+        ];
+        let (accepted, dialed) = tokio::join!(
+            async {
+                dispatcher
+                    .state
+                    .dispatch_socket(accept_socket().await)
+                    .await
+            },
+            connector.race_handshakes(PartyId(0), std::slice::from_ref(&address), later_client)
+        );
+        let reason = accepted.unwrap_err().to_string();
+        assert!(reason.ends_with("install release 99.0.0 here"), "{reason}");
+        assert!(
+            matches!(dialed, Err(ConnectionError::Release(Some(release))) if release == *own_release)
+        );
     }
 }

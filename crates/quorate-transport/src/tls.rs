@@ -1,7 +1,10 @@
 //! Mutual TLS 1.3 with pinned raw Ed25519 keys (RFC 7250).
 //!
-//! The hello is the ALPN protocol name, which holds the wire version, the roster fingerprint and the
+//! The hello is the ALPN protocol name, which holds the protocol, the roster fingerprint and the
 //! kind of connection. The handshake authenticates it at no extra round trip.
+//!
+//! A dialer also offers a name with its release. A listener with another protocol selects that one, and answers
+//! with its own release. No release may change this.
 
 mod provider;
 mod raw_keys;
@@ -10,6 +13,8 @@ mod session_keys;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use quorate_circuit::COMPILER_VERSION;
+use quorate_release::{Release, get_own_release};
 use quorate_types::ids::{Digest, MemberId};
 use rustls::pki_types::CertificateDer;
 use rustls::server::AlwaysResolvesServerRawPublicKeys;
@@ -20,12 +25,16 @@ use tokio::sync::watch;
 use self::raw_keys::{KeySet, build_client_config, build_server_config, convert_key};
 pub(crate) use self::session_keys::{SessionKey, SessionKeys};
 use crate::config::TransportConfig;
-use crate::error::ConnectionError;
 
-/// The version of the hello, of the frames and of the messages in them.
+/// The version of the frames and messages between parties.
 const MESSAGE_VERSION: u32 = 5;
-/// It rises with either version, because all parties must also build identical stages.
-pub(crate) const WIRE_VERSION: u32 = MESSAGE_VERSION + quorate_circuit::COMPILER_VERSION;
+/// The version of the frames and messages of clients, and of the exchanges of the chain. It rises only with a change
+/// that the clients of the previous release cannot follow.
+const CLIENT_PROTOCOL_VERSION: u32 = 1;
+
+const RELEASE_PREFIX: &str = "quorate/release/";
+/// Release 0.5.0 has this protocol for all connections, and does not answer with its release.
+const UNNAMED_PROTOCOL: (&str, Release) = ("5", Release::new(0, 5, 0));
 
 /// The DER encoding of an Ed25519 `SubjectPublicKeyInfo`, up to the key (RFC 8410).
 const PUBLIC_KEY_PREFIX: &[u8] = b"\x30\x2a\x30\x05\x06\x03\x2b\x65\x70\x03\x21\x00";
@@ -46,38 +55,71 @@ pub(crate) enum ConnectionKind {
     Probe,
     /// A fenced process asks whether a peer would admit it.
     Fenced,
+    /// Any two releases [exchange reports](crate::releases).
+    Releases,
 }
 
 impl ConnectionKind {
-    const ALL: [Self; 5] = [
+    const ALL: [Self; 6] = [
         Self::Party(Lane::Control),
         Self::Party(Lane::Bulk),
         Self::Client,
         Self::Probe,
         Self::Fenced,
+        Self::Releases,
     ];
 
-    fn encode_hello(self, version: u32, roster_fingerprint: Digest) -> Vec<u8> {
+    /// Parties must have the same release, messages and compiler. Clients depend on none of them.
+    fn format_protocol(self) -> String {
+        match self {
+            Self::Client => format!("client-{CLIENT_PROTOCOL_VERSION}"),
+            Self::Releases => "releases".to_owned(),
+            Self::Party(_) | Self::Probe | Self::Fenced => {
+                let release = get_own_release();
+                format!("party-{release}-{MESSAGE_VERSION}-{COMPILER_VERSION}")
+            }
+        }
+    }
+
+    fn encode_hello(self, roster_fingerprint: Digest) -> Vec<u8> {
+        self.encode_for_protocol(&self.format_protocol(), roster_fingerprint)
+    }
+
+    fn encode_for_protocol(self, protocol: &str, roster_fingerprint: Digest) -> Vec<u8> {
         let name = match self {
             Self::Party(Lane::Control) => "control",
             Self::Party(Lane::Bulk) => "bulk",
             Self::Client => "client",
             Self::Probe => "probe",
             Self::Fenced => "fenced",
+            Self::Releases => "releases",
         };
-        format!("quorate/{version}/{roster_fingerprint}/{name}").into_bytes()
+        format!("quorate/{protocol}/{roster_fingerprint}/{name}").into_bytes()
     }
 }
 
-/// Fails if `hello` names another wire version.
-pub(crate) fn check_version(hello: &[u8]) -> Result<(), ConnectionError> {
-    let decode_version = || {
-        let fields = str::from_utf8(hello).ok()?.strip_prefix("quorate/")?;
-        fields.split_once('/')?.0.parse().ok()
-    };
-    match decode_version() {
-        Some(version) if version != WIRE_VERSION => Err(ConnectionError::Version(version)),
-        _ => Ok(()),
+fn decode_protocol(hello: &[u8]) -> Option<&str> {
+    let fields = str::from_utf8(hello).ok()?.strip_prefix("quorate/")?;
+    Some(fields.split_once('/')?.0)
+}
+
+/// Returns whether `hello` is one of Quorate, with a protocol that this release lacks.
+pub(crate) fn has_other_protocol(hello: &[u8]) -> bool {
+    decode_protocol(hello).is_some_and(|protocol| {
+        (ConnectionKind::ALL.iter()).all(|kind| kind.format_protocol() != protocol)
+    })
+}
+
+/// Returns whether the ALPN `name` states the release of a dialer.
+pub(crate) fn is_release_name(name: &[u8]) -> bool {
+    name.starts_with(RELEASE_PREFIX.as_bytes())
+}
+
+/// Returns the release that the ALPN `name` states or implies.
+pub(crate) fn decode_release(name: &[u8]) -> Option<Release> {
+    match name.strip_prefix(RELEASE_PREFIX.as_bytes()) {
+        Some(text) => str::from_utf8(text).ok()?.parse().ok(),
+        None => (decode_protocol(name)? == UNNAMED_PROTOCOL.0).then_some(UNNAMED_PROTOCOL.1),
     }
 }
 
@@ -115,10 +157,11 @@ impl TlsIdentity {
             keys: member.map(select_key).map(watch::Sender::new),
         };
         let mut config = build_client_config(self.own_key.clone(), Arc::new(verifier))?;
-        // Earlier versions are offered only so that a refusal can name the remote end's version.
-        config.alpn_protocols = ((1..=WIRE_VERSION).rev())
-            .map(|version| kind.encode_hello(version, self.fingerprint))
-            .collect();
+        config.alpn_protocols = vec![
+            kind.encode_hello(self.fingerprint),
+            format!("{RELEASE_PREFIX}{}", get_own_release()).into_bytes(),
+            kind.encode_for_protocol(UNNAMED_PROTOCOL.0, self.fingerprint),
+        ];
         config.enable_sni = false;
         Ok(config)
     }
@@ -131,7 +174,7 @@ impl TlsIdentity {
         };
         let mut config = build_server_config(Arc::new(resolver), Arc::new(verifier))?;
         config.alpn_protocols = ConnectionKind::ALL
-            .map(|kind| kind.encode_hello(WIRE_VERSION, self.fingerprint))
+            .map(|kind| kind.encode_hello(self.fingerprint))
             .into();
         Ok(config)
     }
@@ -144,7 +187,7 @@ impl TlsIdentity {
         let member = find_member(&self.keys.borrow(), session.peer_certificates()?.first()?)?;
         let hello = session.alpn_protocol()?;
         let kind = (ConnectionKind::ALL.into_iter())
-            .find(|kind| kind.encode_hello(WIRE_VERSION, self.fingerprint) == hello)?;
+            .find(|kind| kind.encode_hello(self.fingerprint) == hello)?;
         Some((member, kind))
     }
 
@@ -197,10 +240,22 @@ mod tests {
 
     #[test]
     fn hello_matches_the_snapshot() {
-        let hellos =
-            ConnectionKind::ALL.map(|kind| kind.encode_hello(WIRE_VERSION, Digest([0xab; 32])));
-        let expected = ["control", "bulk", "client", "probe", "fenced"]
-            .map(|name| format!("quorate/{WIRE_VERSION}/{}/{name}", "ab".repeat(32)).into_bytes());
+        let hellos = ConnectionKind::ALL.map(|kind| kind.encode_hello(Digest([0xab; 32])));
+        let party = format!(
+            "party-{}-{MESSAGE_VERSION}-{COMPILER_VERSION}",
+            env!("CARGO_PKG_VERSION")
+        );
+        let expected = [
+            (party.as_str(), "control"),
+            (&party, "bulk"),
+            ("client-1", "client"),
+            (&party, "probe"),
+            (&party, "fenced"),
+            ("releases", "releases"),
+        ]
+        .map(|(protocol, name)| {
+            format!("quorate/{protocol}/{}/{name}", "ab".repeat(32)).into_bytes()
+        });
         assert_eq!(hellos, expected);
     }
 }

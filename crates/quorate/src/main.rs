@@ -15,10 +15,12 @@ static ALLOCATOR: Allocator = Allocator;
 /// When the command started.
 static STARTED_AT: LazyLock<Instant> = LazyLock::new(Instant::now);
 
+static RELEASE: LazyLock<String> = LazyLock::new(|| quorate_release::get_own_release().to_string());
+
 /// Secure multiparty computation that keeps running when parties are slow, cut off or gone
 #[derive(Parser)]
 #[command(
-    version,
+    version = RELEASE.as_str(),
     after_help = "Exit status: 0 success, 1 failure or refusal, 2 bad usage or bad input file, 3 timeout or no quorum"
 )]
 struct Arguments {

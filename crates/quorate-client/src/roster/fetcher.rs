@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 use quorate_transport::membership::Membership;
 use quorate_transport::{
     ChainReader, DownloadLimiter, FetchError, HELLO_REFUSAL_REASON, KEY_REFUSAL_REASON,
-    TransportConfig, fetch_chain, upload_chain,
+    RELEASE_REFUSAL_PREFIX, TransportConfig, fetch_chain, upload_chain,
 };
 use quorate_types::identity::{Identity, PublicKeys};
 use quorate_types::ids::{PartyId, PartySet};
@@ -120,6 +120,9 @@ impl ChainFetcher {
 
     /// Returns whether neither the versions nor the start of an epoch explain a refusal by `party` for `reason`.
     async fn is_refusal_final(&self, party: PartyId, reason: Option<&str>) -> bool {
+        if reason.is_some_and(|reason| reason.starts_with(RELEASE_REFUSAL_PREFIX)) {
+            return true;
+        }
         (self.confirm_refusal(party, reason == Some(KEY_REFUSAL_REASON))).await
             && (reason != Some(HELLO_REFUSAL_REASON) || self.lacks_epoch(party).await)
     }
@@ -312,6 +315,9 @@ mod tests {
             };
             let _server =
                 ChainServer::start_serving(&listener, key, (served, &[]), build_answer).unwrap();
+            // Another release may not serve its chain to this one.
+            let reason = format!("{RELEASE_REFUSAL_PREFIX}0.5.0");
+            assert!(fetcher.is_refusal_final(PARTY, Some(&reason)).await);
             let reason = Some(HELLO_REFUSAL_REASON);
             assert!(!fetcher.is_refusal_final(PARTY, reason).await);
             assert_eq!(fetcher.is_refusal_final(PARTY, reason).await, expected);

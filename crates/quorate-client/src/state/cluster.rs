@@ -74,6 +74,10 @@ pub struct PartyHealth {
     pub missing_blob_count: Option<usize>,
     /// The number of open or running jobs whose dealt randomness it has lost in a restart, and still lacks.
     pub recovering_job_count: Option<usize>,
+    /// The release of its process.
+    pub running_release: Option<String>,
+    /// The latest release that its bank has installed, and that has passed its check.
+    pub installed_release: Option<String>,
 }
 
 /// "Safe to stop" needs 2t+1 other parties that hold everything. A further party adds to the slack if
@@ -159,6 +163,7 @@ pub(crate) async fn get_cluster_status<E: Environment>(
         let peers = status
             .map(|status| status.responsive_peers)
             .unwrap_or_default();
+        let releases = status.and_then(|status| status.releases.as_ref());
         PartyHealth {
             name: get_party_name(&client.roster, party),
             is_responsive: status.is_some(),
@@ -177,6 +182,8 @@ pub(crate) async fn get_cluster_status<E: Environment>(
             active_job_count: status.map(|status| status.active_job_count),
             missing_blob_count: status.map(|status| status.missing_blob_count),
             recovering_job_count: status.map(|status| status.recovering_job_count),
+            running_release: releases.map(|releases| releases.running_release.clone()),
+            installed_release: releases.map(|releases| releases.installed_release.clone()),
         }
     };
     // A party that has just started reports 0, so the largest count that t+1 ready parties report applies.

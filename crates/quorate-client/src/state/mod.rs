@@ -9,3 +9,4 @@ pub(crate) mod status;
 pub(crate) mod summary;
 pub(crate) mod trace;
 mod trace_tables;
+pub(crate) mod upgrade;

@@ -4,6 +4,7 @@ use std::fs::{self, File};
 use std::io::ErrorKind;
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use quorate_component::storage::StoredState;
 use quorate_protocol::host::{Chain, ChainAnswer, ChainUpdate, has_stored_seal};
@@ -15,7 +16,7 @@ use super::health::MIN_HEADROOM_BYTES;
 use super::owner::derive_member_owner;
 use super::record_store::{LOG_FILE_NAME, RecordStore};
 use super::{
-    StorageConfig, StorageError, StoreOwner, WithPath, files, lock_directory, read_records,
+    StorageConfig, StorageError, StoreOwner, WithPath, files, frame, lock_directory, read_records,
     state_slots,
 };
 
@@ -84,6 +85,31 @@ impl StorageConfig {
             }),
             _ => Ok(()),
         }
+    }
+
+    /// Fails if this release would refuse the state file of the member `name`, or one of its record logs.
+    pub(crate) fn verify_formats(
+        &self,
+        roster: &Roster,
+        name: Option<&str>,
+    ) -> Result<(), StorageError> {
+        let Some(name) = name else { return Ok(()) };
+        state_slots::read_slots(&self.state_file, derive_member_owner(roster, name))?;
+        for version in self.list_stored_epochs()? {
+            let owner = (roster.get_ancestor(version))
+                .and_then(|first| StoreOwner::find_by_name(&first, name));
+            if let Some(owner) = owner {
+                let path = self.get_log_path(version);
+                let content = fs::read(&path).with_path(&path)?;
+                frame::decode_header(&mut content.as_slice(), owner.store.digest, &path)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Keeps all stores of the process readable by the release with `format_version`.
+    pub(crate) fn limit_written_format(format_version: u32) {
+        frame::WRITTEN_VERSION.fetch_min(format_version, Ordering::Relaxed);
     }
 
     /// Returns the chain format of the release that has last written the state file, or 0 if that has no chain file.

@@ -4,6 +4,7 @@
 //! keyed with the checksum of the previous frame, so a frame is valid only after its predecessor.
 
 use std::path::Path;
+use std::sync::atomic::{AtomicU32, Ordering};
 
 use quorate_types::ids::{Digest, encode_value};
 use serde::Serialize;
@@ -42,10 +43,17 @@ pub(super) fn decode_frame<T: DeserializeOwned>(
     Some(value)
 }
 
+/// The version that this process writes. It is the previous release's until this one is final.
+pub(super) static WRITTEN_VERSION: AtomicU32 = AtomicU32::new(FORMAT_VERSION);
+
+pub(super) fn get_written_version() -> u32 {
+    WRITTEN_VERSION.load(Ordering::Relaxed)
+}
+
 /// Returns the first frame of a file of `owner`, and its checksum.
 pub(super) fn encode_header(owner: Digest) -> (Vec<u8>, Checksum) {
     let (mut output, mut chain) = (Vec::new(), FIRST_KEY);
-    encode_frame(&mut output, &mut chain, &(FORMAT_VERSION, owner));
+    encode_frame(&mut output, &mut chain, &(get_written_version(), owner));
     (output, chain)
 }
 

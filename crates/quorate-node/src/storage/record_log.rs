@@ -20,7 +20,7 @@ use serde::{Deserialize, Serialize};
 use super::compaction::Compaction;
 use super::error::{StorageError, WithPath};
 use super::frame::{self, Checksum};
-use super::{FORMAT_VERSION, RecordChanges, StorageStatistics, files};
+use super::{RecordChanges, StorageStatistics, files};
 
 /// The log is compacted when it exceeds twice the size of the live records by this much.
 pub(super) const COMPACTION_SLACK_BYTES: u64 = 4 << 20;
@@ -133,7 +133,7 @@ impl RecordLog {
             file.sync_all()
                 .and_then(|()| files::sync_parent(&log.path))
                 .with_path(&log.path)?;
-            log.tail = if version == FORMAT_VERSION {
+            log.tail = if version >= frame::get_written_version() {
                 Some(Tail {
                     file: file.into(),
                     chain,

@@ -6,7 +6,7 @@ use quorate_api::job_id::JobId;
 use quorate_api::plan::{Closing, JobFailure, Participation};
 use quorate_api::refusal::Refusal;
 use quorate_api::request::{
-    JobState, JobView, LinkStatus, PartyStatus, ResponseBody, StoredProgress,
+    JobState, JobView, LinkStatus, PartyReleases, PartyStatus, ResponseBody, StoredProgress,
 };
 use quorate_api::specification::{JobInstance, Specification};
 use quorate_component::storage::WriteError;
@@ -26,6 +26,7 @@ use crate::runs::{Resources, Runs};
 pub(crate) struct HostStatus {
     pub disk_error: Option<WriteError>,
     pub congestion_control_error: Option<String>,
+    pub releases: Option<PartyReleases>,
     /// Whether the previous roster epoch has yet to retire, and so needs its quorum.
     pub has_predecessor: bool,
 }
@@ -196,6 +197,7 @@ pub(super) fn get_party_status(
         has_history: directory.get_registers().has_history(),
         disk_error: host.disk_error.clone(),
         faulty_parties: resources.engine.get_faulty_parties(),
+        releases: host.releases.clone(),
         links: LinkStatus {
             direct_peers: context.peer_view.direct_peers,
             round_trip_times: context.peer_view.round_trip_times.to_vec(),

@@ -50,6 +50,9 @@ pub enum ClusterError {
         /// The last lines of `party.log`.
         log_tail: String,
     },
+    /// An executable cannot run a party.
+    #[error("{0}")]
+    FailedCheck(String),
     /// The party has no process.
     #[error("{0} is not running")]
     NotRunning(PartyId),

@@ -12,6 +12,7 @@ mod ports;
 mod signals;
 mod start;
 mod temporary;
+mod upgrade;
 
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
@@ -32,6 +33,7 @@ pub use options::{ClusterOptions, LatencyRange};
 pub use ports::allocate_addresses;
 pub use start::DEFAULT_START_TIMEOUT;
 pub use temporary::TemporaryCluster;
+pub use upgrade::write_stamped_executable;
 
 const OPTIONS_FILE_NAME: &str = "cluster.toml";
 const LINKS_FILE_NAME: &str = "links.json";

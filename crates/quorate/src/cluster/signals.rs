@@ -74,19 +74,12 @@ impl LocalCluster {
                 .map(|entry| entry.path().join(PID_FILE_NAME))
                 .filter(|path| path.exists()),
         );
-        let stop_processes = |signal, timeout| {
-            for path in &paths {
-                signal_process(path, signal)?;
-                signal_process(path, Signal::CONT)?;
-            }
-            wait_until("all parties have exited", timeout, || {
-                paths.iter().try_fold(true, |has_exited, path| {
-                    Ok(has_exited && read_process_id(path)?.is_none())
-                })
-            })
-        };
-        stop_processes(Signal::TERM, SHUTDOWN_TIMEOUT)
-            .or_else(|_| stop_processes(Signal::KILL, KILL_TIMEOUT))
+        stop_processes(&paths)
+    }
+
+    /// Shuts down `party`, and kills it if it does not exit in time.
+    pub(super) fn stop_party(&self, party: PartyId) -> Result<(), ClusterError> {
+        stop_processes(&[self.get_pid_path(party)])
     }
 
     pub(super) fn wait_until_stopped(
@@ -107,6 +100,23 @@ impl LocalCluster {
     fn get_pid_path(&self, party: PartyId) -> PathBuf {
         self.get_member_directory(party).join(PID_FILE_NAME)
     }
+}
+
+/// Ends the processes of the PID files at `paths`.
+fn stop_processes(paths: &[PathBuf]) -> Result<(), ClusterError> {
+    let send_signals = |signal, timeout| -> Result<(), ClusterError> {
+        for path in paths {
+            signal_process(path, signal)?;
+            signal_process(path, Signal::CONT)?;
+        }
+        wait_until("the parties have exited", timeout, || {
+            paths.iter().try_fold(true, |has_exited, path| {
+                Ok(has_exited && read_process_id(path)?.is_none())
+            })
+        })
+    };
+    send_signals(Signal::TERM, SHUTDOWN_TIMEOUT)
+        .or_else(|_| send_signals(Signal::KILL, KILL_TIMEOUT))
 }
 
 /// Returns the ID in the PID file at `path`, if its process holds the lock.

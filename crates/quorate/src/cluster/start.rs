@@ -18,7 +18,7 @@ pub const DEFAULT_START_TIMEOUT: Duration = Duration::from_secs(120);
 const EXIT_GRACE_PERIOD: Duration = Duration::from_secs(1);
 /// Once a quorum is ready, the other parties get this long. They may be frozen or cut off.
 const POST_QUORUM_GRACE_PERIOD: Duration = Duration::from_secs(5);
-const PROBE_TIMEOUT: Duration = Duration::from_millis(500);
+pub(super) const PROBE_TIMEOUT: Duration = Duration::from_millis(500);
 const LOG_TAIL_LINE_COUNT: usize = 5;
 
 impl LocalCluster {
@@ -101,7 +101,8 @@ impl LocalCluster {
             .append(true)
             .open(&log_path)
             .with_path(&log_path)?;
-        let mut child = Command::new(&self.executable)
+        let executable = self.find_executable(party);
+        let mut child = Command::new(&executable)
             .args(["party", "run", "--config"])
             .arg(self.get_party_config_path(party))
             .args(self.is_attached.then_some("--exit-on-stdin-close"))
@@ -115,7 +116,7 @@ impl LocalCluster {
             // Signals for the caller's process group, such as Ctrl-C, must not reach the party.
             .process_group(0)
             .spawn()
-            .with_path(&self.executable)?;
+            .with_path(&executable)?;
         std::thread::Builder::new()
             .name("reaper".to_owned())
             .spawn(move || {

@@ -34,6 +34,17 @@ pub enum ClusterCommand {
         #[command(flatten)]
         target: PartyTarget,
     },
+    /// Install a release for one party, restart it, and wait until it is ready
+    Upgrade {
+        #[command(flatten)]
+        target: PartyTarget,
+        /// The `quorate` executable of the release
+        #[arg(long, value_name = "FILE")]
+        executable: PathBuf,
+        /// Exit with status 3 if the party is not ready after this time
+        #[arg(long, value_name = "DURATION", default_value = "2m", value_parser = humantime::parse_duration)]
+        timeout: Duration,
+    },
     /// Change the emulated links of one party
     Link {
         #[command(flatten)]
@@ -127,6 +138,19 @@ impl ClusterCommand {
                 };
                 let name = quorate_api::names::get_party_name(cluster.get_roster(), party);
                 print_progress(format_args!("{name} is {state}"));
+            }
+            Self::Upgrade {
+                target,
+                executable: new_executable,
+                timeout,
+            } => {
+                let cluster = LocalCluster::open_cluster(&target.directory, &executable)?;
+                let party = cluster.find_party(target.party)?;
+                let release = cluster.upgrade_party(party, &new_executable, timeout)?;
+                let name = quorate_api::names::get_party_name(cluster.get_roster(), party);
+                print_progress(format_args!(
+                    "{name} has installed release {release}, and is ready"
+                ));
             }
             Self::Link {
                 target,

@@ -136,6 +136,7 @@ fn format_status(status: &ClusterStatus, party_index: Option<usize>) -> String {
         "missing blobs",
         "key epoch",
         "safe to stop",
+        "release",
     ];
     let mut text = format_table(header, status.parties.iter().map(format_party));
     let (prefix, state) = if status.slack < 0 {
@@ -209,7 +210,7 @@ fn format_congestion_control_errors(status: &ClusterStatus) -> String {
     names_by_error.into_iter().map(format_line).collect()
 }
 
-fn format_party(party: &PartyHealth) -> [String; 8] {
+fn format_party(party: &PartyHealth) -> [String; 9] {
     fn format_cell(value: Option<impl ToString>) -> String {
         value.map_or("-".to_owned(), |value| value.to_string())
     }
@@ -232,5 +233,11 @@ fn format_party(party: &PartyHealth) -> [String; 8] {
         format_cell(party.missing_blob_count),
         format_cell(party.key_epoch),
         if party.is_safe_to_stop { "yes" } else { "no" }.to_owned(),
+        match (&party.running_release, &party.installed_release) {
+            (Some(running), Some(installed)) if running != installed => {
+                format!("{running} ({installed} installed)")
+            }
+            (running, _) => format_cell(running.as_ref()),
+        },
     ]
 }

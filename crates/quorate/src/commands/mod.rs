@@ -29,6 +29,7 @@ mod samples;
 mod serve;
 mod table;
 mod token;
+mod upgrade;
 
 pub use exit_status::get_exit_status;
 pub use output::{flush_logs, print_progress};
@@ -56,6 +57,9 @@ pub enum Command {
     /// Run one party
     #[command(subcommand)]
     Party(party::PartyCommand),
+    /// Show the releases of the parties, or activate one early
+    #[command(subcommand)]
+    Upgrade(upgrade::UpgradeCommand),
     /// Create jobs and fetch their status and results
     #[command(subcommand)]
     Job(job::JobCommand),
@@ -89,6 +93,7 @@ impl Command {
             Self::Roster(command) => command.run_command(),
             Self::Config(config::ConfigCommand::Create(command)) => command.run_command(),
             Self::Party(command) => command.run_command(),
+            Self::Upgrade(command) => command.run_command(),
             Self::Job(command) => command.run_command(),
             Self::Input(input::InputCommand::Submit(command)) => command.run_command(),
             Self::Input(input::InputCommand::Check(command)) => command.run_command(),

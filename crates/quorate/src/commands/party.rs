@@ -1,14 +1,16 @@
 //! `quorate party`.
 
 use std::io;
+use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
+use std::process::Command;
 use std::time::Duration;
 
 use quorate_math::allocator::Allocator;
-use quorate_node::{accept_data_loss, bootstrap_party};
+use quorate_node::{accept_data_loss, bootstrap_party, check_party, select_executable};
 
 use super::connection::run_future;
-use super::output::print_progress;
+use super::output::{flush_logs, print_progress, print_result};
 
 /// A command of the `party` group.
 #[derive(clap::Subcommand)]
@@ -21,6 +23,12 @@ pub enum PartyCommand {
         /// Exit when standard input ends, so that the party cannot outlive its parent
         #[arg(long)]
         exit_on_stdin_close: bool,
+    },
+    /// Print this release if it can read the party's configuration, keys and data; the party may be running
+    Check {
+        /// The party's party.toml
+        #[arg(long, value_name = "FILE")]
+        config: PathBuf,
     },
     /// Create the storage of a party of a new cluster; refused for a party that is known to have run
     Bootstrap {
@@ -45,7 +53,17 @@ pub enum PartyCommand {
 impl PartyCommand {
     /// Runs the command.
     pub fn run_command(self) -> anyhow::Result<()> {
+        if let Self::Run { config, .. }
+        | Self::Bootstrap { config, .. }
+        | Self::AcceptDataLoss { config, .. } = &self
+        {
+            replace_process(select_executable(config, matches!(self, Self::Run { .. }))?)?;
+        }
         match self {
+            Self::Check { config } => {
+                check_party(&config)?;
+                print_result(&crate::RELEASE)?;
+            }
             Self::Run {
                 config,
                 exit_on_stdin_close,
@@ -77,6 +95,16 @@ impl PartyCommand {
                     std::process::exit(0)
                 })?;
         }
-        Ok(quorate_node::run_party(config_path)?)
+        replace_process(quorate_node::run_party(config_path)?)
     }
+}
+
+/// Runs any `command` in place of this program, with the same process ID.
+fn replace_process(command: Option<Command>) -> anyhow::Result<()> {
+    let Some(mut command) = command else {
+        return Ok(());
+    };
+    flush_logs();
+    let error = command.exec();
+    anyhow::bail!("cannot run {}: {error}", command.get_program().display())
 }

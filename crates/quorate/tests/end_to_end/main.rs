@@ -51,6 +51,7 @@ mod resources;
 mod restored_epochs;
 mod results;
 mod retirement_confirmations;
+mod rolling_upgrade;
 mod roster_following;
 mod running_clients;
 mod seal_conditions;

@@ -1,0 +1,301 @@
+//! Four coordinators that exchange their reports at once, under a fake clock.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use quorate_math::SharingParameters;
+use quorate_release::{
+    ActivationRequest, Certificate, Coordinator, Decision, PartyCondition, Release, Report, Trial,
+};
+use quorate_types::identity::Identity;
+use quorate_types::ids::PartyId;
+use quorate_types::roster::Roster;
+use quorate_types::time::Timestamp;
+use serde_json::json;
+
+const FIRST: Release = Release::new(1, 0, 0);
+const NEXT: Release = Release::new(2, 0, 0);
+const TICK_INTERVAL: Duration = Duration::from_millis(500);
+
+struct Cluster {
+    roster: Roster,
+    identities: Vec<Arc<Identity>>,
+    parties: Vec<Coordinator>,
+    installed: Vec<Vec<Release>>,
+    condition: PartyCondition,
+    now: Timestamp,
+    exchange_count: usize,
+    stopped_index: Option<usize>,
+}
+
+impl Cluster {
+    fn new() -> Self {
+        let parameters = SharingParameters::new(4, 1).expect("the parameters are valid");
+        let (roster, identities) = Roster::generate_local(parameters, &mut rand::rng());
+        let mut cluster = Self {
+            roster,
+            identities: identities.into_iter().map(Into::into).collect(),
+            parties: Vec::new(),
+            installed: vec![vec![FIRST]; 4],
+            condition: PartyCondition {
+                is_ready: true,
+                is_complete: true,
+                ..PartyCondition::default()
+            },
+            now: Timestamp::default() + Duration::from_hours(1),
+            exchange_count: 0,
+            stopped_index: None,
+        };
+        cluster.parties = (0..4)
+            .map(|index| cluster.start_party(index, FIRST))
+            .collect();
+        cluster.run_for_seconds(5);
+        cluster
+    }
+
+    /// The storage format is the major version.
+    fn start_party(&self, index: usize, release: Release) -> Coordinator {
+        let record = self
+            .parties
+            .get(index)
+            .and_then(|party| party.get_record().cloned());
+        let available = Vec::from_iter(
+            self.installed[index]
+                .iter()
+                .filter(|other| **other <= release)
+                .cloned(),
+        );
+        let is_launched = available != self.installed[index];
+        let versions = (release.clone(), release.major as u32);
+        let mut party = Coordinator::new(
+            self.roster.clone(),
+            record,
+            versions,
+            available,
+            is_launched,
+        );
+        party.set_roster(
+            self.roster.clone(),
+            Some((PartyId(index as u8), self.identities[index].clone())),
+        );
+        party
+    }
+
+    fn install_releases(&mut self, indices: std::ops::Range<usize>, releases: &[Release]) {
+        for index in indices {
+            self.installed[index] = releases.to_vec();
+            self.parties[index] = self.start_party(index, FIRST);
+        }
+    }
+
+    fn run_for_seconds(&mut self, seconds: u64) {
+        for index in (0..2 * seconds).flat_map(|_| 0..4) {
+            self.now = self.now + TICK_INTERVAL / 4;
+            if self.stopped_index == Some(index) {
+                continue;
+            }
+            let party = &mut self.parties[index];
+            if party.poll_check(self.now) {
+                party.handle_check(self.now, self.installed[index].clone(), None);
+            }
+            party.handle_tick(self.now, self.condition);
+            for peer in party.poll_receivers(self.now).iter() {
+                self.exchange_count += 1;
+                if self.stopped_index == Some(peer.to_index()) {
+                    self.parties[index].handle_report(peer, None);
+                    continue;
+                }
+                for (sender, receiver) in [(index, peer.to_index()), (peer.to_index(), index)] {
+                    let report = self.parties[sender].get_report().clone();
+                    self.parties[receiver].handle_report(PartyId(sender as u8), Some(report));
+                }
+            }
+            let release = self.parties[index].select_release().clone();
+            if release != self.parties[index].get_report().running_release {
+                self.parties[index] = self.start_party(index, release);
+            }
+        }
+    }
+
+    fn list_running_releases(&self) -> Vec<Release> {
+        (self.parties.iter())
+            .map(|party| party.get_report().running_release.clone())
+            .collect()
+    }
+
+    fn count_draining_parties(&self) -> usize {
+        self.parties
+            .iter()
+            .filter(|party| party.is_draining(self.now))
+            .count()
+    }
+
+    fn sign_decision(&self, decision: &Decision, signers: &[u8]) -> Certificate {
+        let sign = |&party: &u8| {
+            let identity = &self.identities[usize::from(party)];
+            Certificate::sign_decision(decision.clone(), &self.roster, PartyId(party), identity)
+        };
+        Certificate {
+            votes: signers.iter().flat_map(|party| sign(party).votes).collect(),
+            ..sign(&0)
+        }
+    }
+}
+
+#[test]
+fn a_cluster_exchanges_nothing_between_upgrades() {
+    let mut cluster = Cluster::new();
+    cluster.exchange_count = 0;
+    cluster.run_for_seconds(100);
+    assert_eq!(cluster.exchange_count, 0);
+}
+
+#[test]
+fn the_storage_format_rises_only_after_the_release_has_finished_a_job() {
+    let mut cluster = Cluster::new();
+    let get_format = |cluster: &Cluster| {
+        cluster.parties[0]
+            .get_record()
+            .map(|record| record.format_version)
+    };
+    cluster.install_releases(0..4, &[FIRST, NEXT]);
+    cluster.run_for_seconds(100);
+    assert_eq!(cluster.list_running_releases(), [NEXT; 4]);
+    assert_eq!(get_format(&cluster), Some(1));
+    cluster.condition.has_finished_job = true;
+    cluster.run_for_seconds(2);
+    assert_eq!(get_format(&cluster), Some(2));
+}
+
+#[test]
+fn a_bank_that_has_gone_back_prevents_the_activation() {
+    let mut cluster = Cluster::new();
+    cluster.install_releases(0..3, &[FIRST, NEXT]);
+    cluster.run_for_seconds(20);
+    cluster.install_releases(0..1, &[FIRST]);
+    cluster.install_releases(3..4, &[FIRST, NEXT]);
+    cluster.run_for_seconds(60);
+    assert_eq!(cluster.list_running_releases(), [FIRST; 4]);
+}
+
+#[test]
+fn the_last_bank_votes_although_it_has_not_heard_a_stopped_party() {
+    let mut cluster = Cluster::new();
+    cluster.install_releases(0..3, &[FIRST, NEXT]);
+    cluster.run_for_seconds(5);
+    cluster.stopped_index = Some(0);
+    cluster.install_releases(3..4, &[FIRST, NEXT]);
+    cluster.run_for_seconds(5);
+    assert_eq!(cluster.list_running_releases(), [FIRST, NEXT, NEXT, NEXT]);
+    cluster.stopped_index = None;
+    cluster.run_for_seconds(6);
+    assert_eq!(cluster.list_running_releases(), [NEXT; 4]);
+}
+
+#[test]
+fn an_incomplete_party_neither_drains_nor_votes_and_running_jobs_delay_a_vote_by_seconds() {
+    let mut cluster = Cluster::new();
+    (
+        cluster.condition.is_complete,
+        cluster.condition.has_running_job,
+    ) = (false, true);
+    cluster.install_releases(0..4, &[FIRST, NEXT]);
+    cluster.run_for_seconds(60);
+    assert_eq!(cluster.count_draining_parties(), 0);
+    cluster.condition.is_complete = true;
+    cluster.run_for_seconds(4);
+    assert_eq!(cluster.count_draining_parties(), 4);
+    assert_eq!(cluster.list_running_releases(), [FIRST; 4]);
+    cluster.run_for_seconds(3);
+    assert_eq!(cluster.list_running_releases(), [NEXT; 4]);
+}
+
+#[test]
+fn a_request_needs_its_slack_and_without_a_certificate_pauses_jobs_once() {
+    let mut cluster = Cluster::new();
+    cluster.install_releases(0..3, &[FIRST, NEXT]);
+    let mut count_draining_seconds = |min_slack| {
+        let is_draining = |_: &u32| {
+            let request = ActivationRequest {
+                release: NEXT,
+                trial_number: 1,
+                min_slack,
+            };
+            cluster.parties[0].handle_activation(cluster.now, request);
+            cluster.run_for_seconds(1);
+            cluster.count_draining_parties() > 0
+        };
+        (0..60).filter(is_draining).count()
+    };
+    assert_eq!(count_draining_seconds(1), 0);
+    assert_eq!(count_draining_seconds(0), 8);
+    assert_eq!(cluster.list_running_releases(), [FIRST; 4]);
+}
+
+#[test]
+fn a_release_without_a_quorum_fails_and_is_not_activated_again() {
+    let mut cluster = Cluster::new();
+    cluster.install_releases(0..4, &[FIRST, NEXT]);
+    cluster.run_for_seconds(5);
+    assert_eq!(cluster.list_running_releases(), [NEXT; 4]);
+    cluster.condition.is_ready = false;
+    cluster.run_for_seconds(35);
+    cluster.condition.is_ready = true;
+    cluster.run_for_seconds(100);
+    assert_eq!(cluster.list_running_releases(), [FIRST; 4]);
+}
+
+#[test]
+fn a_certificate_needs_a_quorum_of_distinct_signatures_of_its_decision() {
+    let (cluster, decision) = (Cluster::new(), Decision::new(NEXT));
+    let is_valid = |signers| {
+        cluster
+            .sign_decision(&decision, signers)
+            .is_valid(&cluster.roster)
+    };
+    assert!(is_valid(&[0, 1, 3]) && !is_valid(&[0, 1]) && !is_valid(&[0, 1, 1]));
+    let certificate = cluster.sign_decision(&decision, &[0, 1, 2]);
+    assert!(!certificate.is_valid(&Cluster::new().roster));
+    let altered = Certificate {
+        decision: Decision::new(FIRST),
+        ..certificate
+    };
+    assert!(!altered.is_valid(&cluster.roster));
+}
+
+#[test]
+fn a_report_matches_the_snapshot_and_tolerates_added_fields() -> serde_json::Result<()> {
+    let trial = Trial {
+        number: 1,
+        release: NEXT,
+        has_failed: false,
+    };
+    let decision = Decision {
+        final_release: FIRST,
+        trial: Some(trial),
+    };
+    assert_eq!(
+        quorate_types::ids::encode_value(&decision),
+        b"\x051.0.0\x01\x01\x052.0.0\x00"
+    );
+    let decision = json!({"final_release": "1.0.0", "trial": {"number": 1, "release": "2.0.0", "has_failed": false}});
+    let votes = json!([{"party": 3, "signature": "ab".repeat(64)}]);
+    let expected = json!({
+        "running_release": "1.0.0",
+        "installed_release": "2.0.0",
+        "installation_error": null,
+        "is_ready": true,
+        "is_stable": false,
+        "is_activation_due": false,
+        "decision": decision,
+        "certificate": {"decision": decision, "epoch_version": 0, "votes": votes},
+        "proposal": null,
+    });
+    let mut extended = expected.clone();
+    extended["later_field"] = json!([1]);
+    assert_eq!(
+        serde_json::to_value(serde_json::from_value::<Report>(extended)?)?,
+        expected
+    );
+    Ok(())
+}

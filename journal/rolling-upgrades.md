@@ -1,0 +1,80 @@
+# Upgrading one bank at a time
+
+## The problem
+
+Up to 0.5.0, a party or client connected only to an equal sum of the message and compiler versions. Upgraded bank by bank from 0.4.0, a cluster had no report from
+the first bank until the last: at five upgraded parties of eleven, neither release has a quorum. A change of the compiler also disconnected every client. Against parties of another release, a client
+fetched the chain to explain the refusal, failed at that too, and advised overwriting its roster file.
+
+No release speaks another's party protocol. Each bank has both executables for a while, and a decision says which one runs.
+
+## The rule
+
+The first sketch let a register decide the activation. That cannot undo one: the registers run inside a release, and a release that crashes everywhere decides nothing.
+The next idea was two exclusive votes outside the registers, "keep" and "return". They need stored votes, a lost disk can sign both, and 5 against 6 decides neither. That is consensus again, in a protocol that can never change.
+
+**Exclusion is not needed.** A party runs one release at a time on one store, so for the registers and the masks two releases are a partition, and a switch is a restart. Labels cover `COMPILER_VERSION`,
+and with an equal compiler the rules of a total restart apply. So the activation affects only liveness and the storage format. It is a total order:
+
+    (final release, trial number, trial release, has failed)
+
+A party follows the greatest decision with 2t+1 signatures. It may sign any number of them, and stores no vote. If "final" and "failed" both get a certificate, "final" wins, which is safe because the later release reads what the earlier one wrote meanwhile.
+Data has at most the format of the final release, and every greater decision activates that release or a later one.
+
+| option | outcome |
+| --- | --- |
+| a register | no way back from a release that crashes |
+| exclusive votes | needs Paxos and recovery in the frozen exchange |
+| greatest certificate | chosen; `decision.rs` has three votes |
+
+### The model
+
+`crates/quorate-release/tests/model.rs` calls the production functions with four parties. Votes and certificates arrive at any time, and every timeout may fire early. A fault is a bank that goes back, a rollback or lost disk, or a change that replaces any set of the parties by ones that have only the running release.
+
+| releases | faults | crashing release | states |
+| --- | --- | --- | --- |
+| 2 | 1 | none | 18,706 |
+| 2 | 2 | none | 75,826 |
+| 2 | 2 | the second | 5,669 |
+| 3 | 0 | none, the second, the third | 638,276; 39,165; 168,702 |
+
+Five weakened rules each give a counterexample: a switch without a certificate, a conversion during the trial, a final release without a proof, no vote for a failure, and no repeated trial.
+The last rule exists for the change of the parties. Parties that join during a trial can lack the final release, and a late "failed" certificate then splits the cluster for good. So a stalled party votes to repeat the trial.
+No party starts a trial during a change, but safety does not depend on that.
+
+Wrong guesses: three parties with a quorum of two looked sufficient, since the rule needs no intersection. But two releases cannot split three parties, and the model missed the absent failure vote. Keeping every vote of every epoch, without symmetry, did not end within a minute.
+
+The model omits the timers, the drain, and the uncertified first decision. `tests/coordinator.rs` covers those under a fake clock.
+
+## Which executable runs
+
+| option | outcome |
+| --- | --- |
+| embed the previous executable | the bank would run code that it did not install |
+| the party copies itself into its state directory | runs code from a writable volume, which `noexec` forbids, and lets a compromised service persist |
+| a supervising parent process | a second process for signals, locks and containers |
+| `quorate-RELEASE` beside the installed executable, and `exec` | chosen; it needs no configuration key, keeps the process ID, and works on a read-only root |
+
+The installed executable reads only `state_file` from the configuration. The running one calls its `party check` at the start and again before the vote, so a key that only one of them knows is found in time.
+Without a record, the earliest release that passes its check runs, and learns the certificate from a peer.
+
+## A second release for the tests
+
+A second build takes minutes. An environment variable that overrides the version would be a test hook in every bank's executable. Instead the release is a 64-byte field in the file, and the tests overwrite it in a copy.
+The party protocol names the release, so the copy really refuses the original. It has the same compiler and storage format. `scripts/build-next-release` builds one that has later ones, for `rolling-upgrade --next-executable`.
+
+## What remains
+
+1. **Freeze the client protocol**, once the uploads have settled. Until then a change to a request needs no new `CLIENT_PROTOCOL_VERSION`, because 0.6.0 is unreleased.
+   - Postcard is positional. Keep it for bulk bytes and for signed values, and encode requests and responses with field tags (`minicbor` with indices, or `prost`). An unknown request gets a refusal that names the party's release; today a malformed one is dropped.
+   - Digests and signatures must cover the received bytes, not a re-encoding. That concerns specifications, plans, relayed requests and their MACs.
+   - A specification lists the features that change what a bank consents to, and names its input format. A client refuses a job with an unknown feature, and names the release. Clients call `quorate-circuit` for a program's layout and bounds, which must then not depend on `COMPILER_VERSION`.
+   - The chain's exchanges use the client protocol, and a party that has missed both a change and an activation needs them. So `ChainAnswer` and `RosterLink` freeze too, as do the frames of clients.
+   - Add one snapshot per variant, with an exhaustive `match` so that a new variant fails the test, and a test that decodes each with an added field.
+2. **The first release that changes a stored format** must consult `get_written_version`. Today only the header of the log and of the state file follows it. Blob, result, chain and spool files have their own versions.
+3. **Tests on real processes** that are missing: a change of the parties during a trial, a restored backup of `data/` from before the activation, and the unit under systemd. The simulator has no releases, so it does not run the drain.
+4. **`party check` reads only the headers** of the log and the state file. It should decode the records as a start does.
+5. **A job longer than 5 s is interrupted.** Waiting for a natural gap first would spare it, but parties see gaps at different times, and the early ones then pause jobs twice. It needs a signed start of the drain.
+6. `upgrade status` is not in the HTTP API or in Python, which have the releases only in the cluster's status.
+7. A SIGTERM in the milliseconds between the end of the event loop and `exec` is lost, and `party.pid` is unlocked during the launch.
+8. A certificate of any epoch counts, so that a party that has missed changes can follow. Signing the current decision again in each epoch would let parties refuse those of retired keys.
