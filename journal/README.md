@@ -36,6 +36,7 @@ One file per design decision: the problem, the options, their measurements and w
 - [A committee of 2t+1 for each preparation](preparation-committees.md)
 - [The conversion mask in a packed preparation](packed-preparation.md)
 - [Sealing seeds through a key tree](seed-tree.md)
+- [Coded inputs, and their reduction to degree t](coded-inputs.md)
 - [A compiler version in every label](compiler-versions.md)
 - [Who deals a report's randomness, and where it is kept](dealers.md)
 - [Dealt randomness](dealt-randomness.md)
