@@ -66,7 +66,7 @@ impl BlobFiles {
     pub(super) fn probe_segments(&self) {
         self.segments.run_removals();
         if self.segments.count_lost_blobs() >= MIN_LOST_FILE_COUNT {
-            let change = "replaced or emptied `content/`, or a segment in it";
+            let change = "replaced or emptied `content/`, or deleted a segment in it";
             self.statistics.health.record_foreign_change(change);
         }
     }

@@ -60,7 +60,7 @@ struct Index {
 }
 
 impl Index {
-    fn iter_readable(&self, segment: Digest) -> impl DoubleEndedIterator<Item = &Entry> {
+    fn iter_readable(&self, segment: Digest) -> impl Iterator<Item = &Entry> {
         let entries = self
             .segments
             .get(&segment)
@@ -406,25 +406,16 @@ impl Segments {
         Ok(())
     }
 
-    /// Returns the number of readable blobs whose segment another program has deleted or truncated.
+    /// Returns the number of readable blobs whose segment another program has deleted. A truncated one counts as
+    /// corrupted, so the periodic reads repair it without a restart.
     pub(super) fn count_lost_blobs(&self) -> usize {
         let segments = Vec::from_iter(self.index.lock().segments.keys().copied());
         let count_lost = |segment| {
-            // Only an entry that is readable both before and after the check must have been in the file.
-            let last_slot = (self.index.lock().iter_readable(segment).next_back())?.slot;
+            // Only a segment with readable entries both before and after the check must have had a file.
+            self.index.lock().iter_readable(segment).next()?;
             let path = get_segment_path(&self.directory, segment);
-            let size_bytes = match path.metadata() {
-                Ok(metadata) => metadata.len(),
-                Err(error) => files::is_missing(&path, &error).then_some(0)?,
-            };
-            let index = self.index.lock();
-            let entries =
-                (index.iter_readable(segment).rev()).skip_while(|entry| entry.slot > last_slot);
-            Some(
-                entries
-                    .take_while(|entry| u64::from(entry.get_end()) > size_bytes)
-                    .count(),
-            )
+            let is_missing = files::is_missing(&path, &path.metadata().err()?);
+            is_missing.then(|| self.index.lock().iter_readable(segment).count())
         };
         segments.into_iter().filter_map(count_lost).sum()
     }

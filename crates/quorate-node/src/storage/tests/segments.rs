@@ -172,6 +172,22 @@ fn corruption_loses_only_the_input_whose_data_it_hits() {
 }
 
 #[test]
+fn a_truncated_segment_needs_no_restart() {
+    let disk = Disk::new();
+    let path = disk.create_segment(5);
+    let run = disk.open_storage();
+    fs::write(path, []).unwrap();
+    let health = &run.storage.get_statistics().health;
+    for _ in 0..2 {
+        wait_until("the previous probe has ended", || health.schedule_probe());
+        run.storage.blobs.start_probe();
+    }
+    assert_eq!(health.get_error(), None);
+    (0..5).for_each(|index| assert_eq!(run.read_input(index), Err(ReadError::Corrupted)));
+    run.wait_for_input_count(0);
+}
+
+#[test]
 fn a_deleted_segment_is_reported_and_takes_no_further_input() {
     let disk = Disk::new();
     let run = disk.open_storage();
