@@ -28,3 +28,28 @@ A relay reaches every party, so one connection suffices, and further ones are on
 | A plaintext greeting with the party's load, before TLS | It costs a round trip, and an older client could no longer name the versions. |
 | One process per bank that takes the others' files over a local socket | A manifest does that without a second protocol. |
 | Turns that end when the party reports no queue | The signal arrives after 2.5 round trips, and never from a frozen party, so each wave of processes would pay for that. |
+
+## Corrections after the first measurements
+
+Each figure is from a development build on a busy host, with 11 parties and emulated links of 20 to 150 ms.
+
+| what | before | change | after |
+| --- | --- | --- | --- |
+| A waiting process read the roster, to learn its number of turns. | 30 ms and about 20 MB each at 1,500 banks, on hosts with 1,875 processes | A process with a turn writes that number to the cache. | no roster until its turn |
+| One of 600 banks submits 30 inputs to an idle cluster. Release 0.5.0 takes 1.4 to 4.3 s. | 10.0 to 15.4 s, and 5.8 to 11.0 s with a manifest | An input that is saved within 4 s adds two turns, and a slower one removes one. | 4.1 to 6.2 s, and 2.6 to 5.0 s |
+| Every 15 s of waiting added a turn, also in a queue that moved. | by count, 10 processes per bank after 90 s | Only the time in which the queue stands still counts. | 4 |
+| A submission with four of the parties frozen, its own among them. Release 0.5.0 takes 1.5 to 2.3 s. | 1.5 to 3.3 s | A search after a failure starts with two handshakes. | 1.4 to 3.2 s: no measurable gain in eight runs |
+
+With every link at 25 Mbit/s, 119 banks saved two inputs of 20,000 rows in 19.3 s, and in 22.4 s if none had the list. The links need 12.6 s, and about 3 s more for the lists.
+
+## Gateways of many banks
+
+A gateway sends a copy to each party, so on average its uplink carries as much as its downlink, and any imbalance is the limit. With the nearest party, that is the party that most banks are near.
+Above 32 banks, the concurrent submissions of a bank without a party therefore start at different parties. A lone one keeps the nearest. This is by count: emulated links have no sites.
+
+## Still open
+
+- A bank that submits alone among hundreds still takes about three times as long as before: three waves of turns, through distant gateways. A gateway that reported its queue could end both at once.
+- The 2,048 turns and the 4 s are estimates. Only separate machines can tune them.
+- A submission takes four round trips before its upload: TCP, TLS, the definition and the slot. The slot of a single job could be read with its definition.
+- At 1,500 banks, parsing the roster is a third of a process's CPU time, and decoding a list of 40,000 rows a tenth. A manifest pays both once.

@@ -18,7 +18,7 @@ use crate::host::local_steps::run_blocking;
 use crate::input::late::{SubmitOptions, ValueReader};
 use crate::input::manifest::InputSettings;
 use crate::input::submission::InputValues;
-use crate::input::submission_turn::{SubmissionQueue, count_turns};
+use crate::input::submission_turn::{SubmissionQueue, count_current_turns};
 use crate::network::NetworkClient;
 use crate::output::audit::AuditDocument;
 use crate::state::job::Job;
@@ -217,9 +217,9 @@ impl NetworkClient {
         let reads = Vec::from_iter(inputs.into_iter().map(read_job));
         let mut reads = stream::iter(reads).buffer_unordered(MAX_READ_COUNT);
         let (mut ready_inputs, mut submissions) = (BTreeMap::new(), FuturesUnordered::new());
-        let turn_count = count_turns(self.get_roster(), self.member);
         loop {
-            let can_start = submissions.len() < turn_count && !ready_inputs.is_empty();
+            let can_start = !ready_inputs.is_empty()
+                && submissions.len() < count_current_turns(self.get_roster(), self.member);
             tokio::select! {
                 biased;
                 Some((index, job, input)) = reads.next() => match job {

@@ -3,6 +3,7 @@
 pub(crate) mod amounts_tag;
 pub(crate) mod bounds;
 mod commit;
+mod extra_turns;
 pub(crate) mod file_opening;
 pub(crate) mod file_submission;
 pub(crate) mod gateway;

@@ -16,6 +16,7 @@ use tokio::sync::Semaphore;
 use crate::error::ClientError;
 use crate::host::disk_cache::{DiskCache, find_cache_directory};
 use crate::host::local_steps::run_blocking;
+use crate::input::extra_turns::{read_extra_count, record_submission};
 use crate::input::late::SubmitOptions;
 use crate::input::submission::InputValues;
 use crate::network::NetworkClient;
@@ -27,7 +28,7 @@ const MIN_TURN_COUNT: usize = 4;
 const CLUSTER_TURN_COUNT: usize = 2048;
 /// The further turns are taken only while the host has spare CPU time.
 const SATURATED_TURN_COUNT: usize = 6;
-/// The processes that have the turns may be frozen, so a wait of this length adds one turn.
+/// The processes that have the turns may be frozen, so a stall of this length adds one turn.
 const EXTRA_TURN_INTERVAL: Duration = Duration::from_secs(15);
 /// This many yields take longer than [`MAX_YIELD_DURATION`] if several threads wait for each core.
 const YIELD_COUNT: usize = 4;
@@ -40,12 +41,26 @@ const QUEUE_LOCK_NAME: &str = "queue";
 /// The shares of an input take memory in proportion to its values, so a larger one counts as several.
 const VALUES_PER_PERMIT: usize = 40_000;
 
-/// Returns how many inputs `member` may have in progress.
+/// Returns how many inputs `member` may have in progress while all banks submit.
 pub(crate) fn count_turns(roster: &Roster, member: MemberId) -> usize {
     match roster.get_party(member) {
         Some(_) => MAX_TURN_COUNT,
         None => (CLUSTER_TURN_COUNT / roster.get_bank_count().max(1))
             .clamp(MIN_TURN_COUNT, MAX_TURN_COUNT),
+    }
+}
+
+/// Returns how many inputs `member` may have in progress now.
+pub(crate) fn count_current_turns(roster: &Roster, member: MemberId) -> usize {
+    open_cache().map_or(MAX_TURN_COUNT, |cache| {
+        add_extra_turns(&cache, count_turns(roster, member))
+    })
+}
+
+fn add_extra_turns(cache: &DiskCache, turn_count: usize) -> usize {
+    match turn_count {
+        MAX_TURN_COUNT => turn_count,
+        _ => (turn_count.saturating_add(read_extra_count(cache))).min(MAX_TURN_COUNT),
     }
 }
 
@@ -60,9 +75,18 @@ pub struct SubmissionTurn {
     lock: Option<File>,
     index: usize,
     has_waited: bool,
+    started_at: Option<Instant>,
 }
 
 impl SubmissionTurn {
+    /// Ends the turn of a submission of `client` that has succeeded. Its duration shows whether the cluster is busy.
+    pub fn finish_submission(self, client: &NetworkClient) {
+        let max_count = MAX_TURN_COUNT - count_turns(client.get_roster(), client.member);
+        if let Some((cache, time)) = open_cache().zip(self.started_at).filter(|_| max_count > 0) {
+            record_submission(&cache, time.elapsed(), max_count);
+        }
+    }
+
     /// Returns a number that differs among the host's concurrent submissions, unless this one started alone.
     pub fn get_spread_index(&self) -> Option<usize> {
         (self.index > 0 || self.has_waited).then_some(self.index)
@@ -84,50 +108,51 @@ impl SubmissionTurn {
         max_wait: Duration,
     ) -> Self {
         let started_at = Instant::now();
-        let poll_turn = || Self::poll_turn(cache, count_turns(), started_at.elapsed(), max_wait);
-        if let Some(turn) = poll_turn() {
+        let poll_turn = |stall| match started_at.elapsed() < max_wait {
+            true => Self::poll_turn(cache, count_turns(), stall),
+            false => Some(Self::default()),
+        };
+        if let Some(turn) = poll_turn(Duration::ZERO) {
             return turn;
         }
         let ((sender, receiver), queue) = (mpsc::channel(), cache.clone());
         // After a failure to start the thread, the process polls as if it were the first.
         let _ = std::thread::Builder::new()
             .spawn(move || sender.send(queue.wait_for_lock(QUEUE_LOCK_NAME)));
-        let mut _queue_lock = None;
+        let (mut _queue_lock, mut stall) = (None, Duration::ZERO);
         loop {
+            let (polled_at, marker) = (Instant::now(), cache.read_progress_marker(QUEUE_LOCK_NAME));
             let timeout = QUEUED_POLL_INTERVAL.min(max_wait.saturating_sub(started_at.elapsed()));
             match receiver.recv_timeout(timeout) {
-                Ok(lock) => _queue_lock = Some(lock),
+                Ok(lock) => _queue_lock = Some(lock.inspect(DiskCache::update_modification_time)),
                 Err(mpsc::RecvTimeoutError::Timeout) => {}
                 Err(mpsc::RecvTimeoutError::Disconnected) => std::thread::sleep(POLL_INTERVAL),
             }
-            if let Some(mut turn) = poll_turn() {
+            // A queue that moves adds no turn, however long it is.
+            if cache.read_progress_marker(QUEUE_LOCK_NAME) == marker {
+                stall += polled_at.elapsed();
+            }
+            if let Some(mut turn) = poll_turn(stall) {
                 turn.has_waited = true;
                 return turn;
             }
         }
     }
 
-    /// Returns a free turn, or one that limits nothing once `elapsed` reaches `max_wait`.
-    fn poll_turn(
-        cache: &DiskCache,
-        turn_count: usize,
-        elapsed: Duration,
-        max_wait: Duration,
-    ) -> Option<Self> {
-        match elapsed < max_wait {
-            true => Self::take_turn(cache, turn_count, elapsed, is_host_saturated),
-            false => Some(Self::default()),
-        }
+    /// Returns a free turn, for a process whose queue has not moved for `stall` in all.
+    fn poll_turn(cache: &DiskCache, turn_count: usize, stall: Duration) -> Option<Self> {
+        let turn_count = add_extra_turns(cache, turn_count);
+        Self::take_turn(cache, turn_count, stall, is_host_saturated)
     }
 
     /// Takes the first free turn. A cache without locks limits nothing.
     fn take_turn(
         cache: &DiskCache,
         turn_count: usize,
-        elapsed: Duration,
+        stall: Duration,
         is_saturated: impl Fn() -> bool,
     ) -> Option<Self> {
-        let extra_count = elapsed.div_duration_f32(EXTRA_TURN_INTERVAL) as usize;
+        let extra_count = stall.div_duration_f32(EXTRA_TURN_INTERVAL) as usize;
         (0..turn_count + extra_count)
             .take_while(|&index| index != SATURATED_TURN_COUNT + extra_count || !is_saturated())
             .map(|index| (index, cache.try_lock(&index.to_string())))
@@ -136,6 +161,7 @@ impl SubmissionTurn {
                 lock: outcome.ok(),
                 index,
                 has_waited: false,
+                started_at: Some(Instant::now()),
             })
     }
 }
@@ -202,8 +228,10 @@ impl SubmissionQueue {
         let turn = self.wait_for_turn(values.values.len(), turn_count, max_wait);
         let activity = "waiting for earlier submissions";
         client.progress.report_wait(activity);
-        let _turn = (client.run_local_step(activity, turn_deadline, turn)).await?;
-        client.submit_input(job, values, options, deadline).await
+        let (turn, _permits) = (client.run_local_step(activity, turn_deadline, turn)).await?;
+        let receipt = client.submit_input(job, values, options, deadline).await?;
+        turn.finish_submission(client);
+        Ok(receipt)
     }
 
     /// `max_wait` bounds only the wait for other processes, which may be frozen.
@@ -212,15 +240,12 @@ impl SubmissionQueue {
         value_count: usize,
         turn_count: usize,
         max_wait: Duration,
-    ) -> impl Sized {
+    ) -> (SubmissionTurn, impl Sized) {
         let started_at = Instant::now();
-        let permit_count = (value_count.div_ceil(VALUES_PER_PERMIT))
-            .clamp(MAX_TURN_COUNT / turn_count, MAX_TURN_COUNT);
+        let permit_count = (value_count.div_ceil(VALUES_PER_PERMIT)).clamp(1, MAX_TURN_COUNT);
         let permits = self.0.acquire_many(permit_count as u32).await;
-        let poll_turn = move || match open_cache() {
-            Some(cache) => {
-                SubmissionTurn::poll_turn(&cache, turn_count, started_at.elapsed(), max_wait)
-            }
+        let poll_turn = move || match open_cache().filter(|_| started_at.elapsed() < max_wait) {
+            Some(cache) => SubmissionTurn::poll_turn(&cache, turn_count, started_at.elapsed()),
             None => Some(SubmissionTurn::default()),
         };
         loop {

@@ -174,6 +174,10 @@ impl ClientState {
             Some((dialer, connection))
         };
         let mut dials = FuturesUnordered::new();
+        // The faster of two parties is nearer, and both are rarely frozen. A full cluster gets no second handshake.
+        if first_choice.is_none() && !self.gateways.state.lock().was_full {
+            dials.push(dial_party(None));
+        }
         loop {
             if dials.len() < MAX_HANDSHAKE_COUNT {
                 dials.push(dial_party(first_choice.take()));

@@ -177,8 +177,9 @@ impl SubmitCommand {
             &self.connection,
             (id, settings),
             (&path, self.input.to_options()),
-            async |client, job, input, deadline| {
+            async |client, job, input, turn, deadline| {
                 let saved = client.submit_file(job, input, None, deadline).await?;
+                turn.finish_submission(client);
                 report_saved_file(&saved, proof.is_some());
                 files.save_receipts(client, &saved, deadline).await
             },
@@ -200,7 +201,7 @@ impl CheckCommand {
                 &SubmissionOptions { config, timeout },
                 (id, settings),
                 (&self.file, self.input.to_options()),
-                async |client, job, input, deadline| {
+                async |client, job, input, _turn, deadline| {
                     let (values, summary, _) = client.read_file_values(&job, input.file)?;
                     report_skipped_ids(&values.skipped_ids);
                     client.check_input(&job, values.values, deadline).await?;
@@ -235,7 +236,13 @@ fn run_with_input<T>(
     connection: &SubmissionOptions,
     (id, settings): (JobId, InputSettings),
     (path, options): (&Path, InputOptions),
-    operation: impl AsyncFnOnce(&NetworkClient, Job, FileInput, Timestamp) -> anyhow::Result<T>,
+    operation: impl AsyncFnOnce(
+        &NetworkClient,
+        Job,
+        FileInput,
+        SubmissionTurn,
+        Timestamp,
+    ) -> anyhow::Result<T>,
 ) -> anyhow::Result<T> {
     quorate_node::disable_huge_pages();
     let bytes = read_input(connection, path)?;
@@ -255,7 +262,7 @@ fn run_with_input<T>(
             file,
             settings,
         };
-        operation(client, job, input, deadline).await
+        operation(client, job, input, turn, deadline).await
     })
 }
 

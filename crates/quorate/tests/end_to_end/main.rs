@@ -19,6 +19,7 @@ mod deployment;
 mod disaster_recovery;
 mod disks;
 mod faults;
+mod full_parties;
 mod harness;
 mod holders;
 mod http;
