@@ -384,7 +384,7 @@ impl Sender {
         }
     }
 
-    /// A decided transfer continues while a spare copy grows and there is memory. Other parties repair theirs.
+    /// A decided transfer continues while a spare copy grows or its party may return, and there is memory.
     fn remove_lingering_transfers(&mut self, now: Timestamp) {
         let (mut lingering_bytes, mut ids) = (0, Vec::new());
         for transfer in self.transfers.values().rev() {
@@ -393,10 +393,13 @@ impl Sender {
             };
             let streams = transfer.copy_streams.values();
             let changed_at = streams.fold(ended_at, |time, stream| time.max(stream.changed_at));
-            let is_served = transfer.is_direct
-                && !(transfer.pending_parties & self.wire.get_receivers()).is_empty();
-            if !is_served
-                || now - changed_at > EVIDENCE_LIFETIME
+            let lifetime = match (transfer.pending_parties & self.wire.get_receivers()).is_empty() {
+                true => TURN_TIMEOUT,
+                false => EVIDENCE_LIFETIME,
+            };
+            if !transfer.is_direct
+                || transfer.pending_parties.is_empty()
+                || now - changed_at > lifetime
                 || lingering_bytes > self.lingering_limit_bytes
             {
                 ids.push(transfer.id.clone());
