@@ -2,7 +2,7 @@
 
 ## Problem
 
-Every party received, stored and expanded every input whole. At 250 banks that was 81% of the bytes of a job, and at 100 parties a bank uploaded 67 explicit shares, 21 MB.
+Every party received, stored and expanded every input whole. At 250 banks that was 78% of the bytes of a job, and at 100 parties a bank uploaded 67 explicit shares, 21 MB.
 A report only adds its inputs, so they do not need degree t. [The manual](../docs/coded-inputs.md) has the rules; this page has the choices, the figures and what remains.
 
 ## Figures
@@ -19,7 +19,7 @@ A report only adds its inputs, so they do not need degree t. [The manual](../doc
 The bytes of a further bank meet their target of 0.14 MB. Its CPU time misses that of 3 ms, and the coded arithmetic is 1.1 ms of the 6.8; the rest is not profiled.
 With fast links and few banks the form gains no time, because the reduction adds hops.
 
-`measure_coded_inputs` of `quorate-api`, 40,000 rows, one core of a loaded machine:
+`measure_coded_inputs` of `quorate-api`, 40,000 rows, in the optimized test build on one core of a loaded machine. The better of two runs:
 
 | parties | upload, kB | header + piece, kB | client, ms | gateway, ms | a party's receipt + sum, ms |
 | --- | --- | --- | --- | --- | --- |
@@ -36,7 +36,7 @@ adding it to the sum at its receipt would halve its share.
 | first design | built | why |
 | --- | --- | --- |
 | The pads give each input a checksum κ that is a hash of its bank and job. | All pads are uniform, and the checksums are read from the signed tags. | A client can choose the checksum of any one piece anyway, so κ protected nothing. Each segment now has its own checksum, and one range can be verified alone. |
-| The header has the tags of all n mask shares, and a party checks that they form a sharing. | It has those of 2t+1 shares, and a party interpolates its own. | No header can be inconsistent, and it is a fifth smaller at 100 parties. |
+| The header has the tags of all n mask shares, and a party checks that they form a sharing. | It has those of 2t+1 shares, and a party interpolates its own. | No header can be inconsistent, and it is an eighth smaller at 100 parties. |
 | Seeds sealed with HPKE, and a hash per pair of parties. | One ephemeral key, and the [key tree](seed-tree.md). | The tags already prove the seeds. It saves 2.4 kB at 11 parties, and half of the client's X25519. |
 | d = min(t+1, 4t+2-n), and also n-2t with PRSS. | With n-2t in both modes. | One rule. It costs bytes only where n is below 3t+1. |
 
@@ -83,7 +83,8 @@ The worst case is a dealer that stops after its selection, which costs the timeo
 
 1. **Select it by default** above 13 parties and from about 64 banks, in `JobParameters::build_specification`. Before that:
    - Run 5,000 seeds of each kind from 10,000,000,000. So far 3,100 have run, all before the last fixes.
-   - Add tests with real processes: an upgrade from 0.5.0 with carried inputs, min-holders batches, a restatement, and `chaos`. No test combines coded inputs with `--min-holders`.
+   - Add tests with real processes: an upgrade from 0.5.0 with carried inputs, min-holders batches, a restatement, and `chaos`.
+   - Find out why it is slower on separate machines: 250 banks and 30 processes took 51 s against 39 s (one run each at 767274ba, before the gateway's split). Measure 100 real parties.
    - Let an amendment change the form, since it now keeps the series' own. Add a coded job to the fixtures, a fuzz target for the header, and the form to the threat model and to `job show`.
 2. **Cut the hops with dealt randomness.** They are: request, fragment, offer, request, piece, checks, endorsement, acceptance, with a tick of 20 ms between most. Pushing the first range's fragments saves one.
    Sending small pieces with the offers saves two, for half as many bytes again. Storing a share before its checks have opened saves one.

@@ -97,3 +97,13 @@ fn a_series_with_dealt_randomness_has_only_rows_with_enough_holders() {
     create_job(&cluster, "held", "--min-holders 2 --every 300days").expect_success();
     verify_job(&cluster, &dataset, "held@1", 2);
 }
+
+#[test]
+#[ignore = "second tier"]
+fn coded_inputs_count_their_holders_in_both_randomness_modes() {
+    for options in ["", "--dealt"] {
+        let (cluster, dataset) = start_cluster(options);
+        create_job(&cluster, "coded", "--min-holders 2 --coded-inputs").expect_success();
+        verify_job(&cluster, &dataset, "coded", 2);
+    }
+}
