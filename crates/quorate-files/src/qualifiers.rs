@@ -10,7 +10,8 @@ use crate::error::{FileErrorKind, LineError, truncate_cell};
 use crate::exposures::OtherColumn;
 use crate::format_currencies::{FormatCurrencies, find_currency_code};
 use crate::stated_currencies::{
-    StatedCurrency, find_other_code, is_minor_unit, is_same_text, matches_currency,
+    StatedCurrency, find_other_code, is_minor_unit, is_own_currency_heading, is_same_text,
+    matches_currency,
 };
 use crate::stated_times::{StatedTime, parse_days, parse_times};
 use crate::table::cell::MAX_EXAMINED_BYTES;
@@ -196,13 +197,18 @@ impl Qualifiers {
 
     /// Takes those of `columns` that have currencies or one date, or a heading for either, and removes the
     /// latter from `ignored_columns`. Refuses a mix of currencies or as-of times. The two flags say
-    /// whether currencies and dates are searched.
+    /// whether currencies and dates are searched. `headings` are those of the amounts and of the currency that
+    /// [`Self::add_row`] got. Beside a currency that is named after the amounts, an unknown heading may have a mix.
     pub(crate) fn add_other_columns(
         &mut self,
         columns: &[&OtherColumn],
+        [amount_heading, currency_heading]: [&str; 2],
         [has_currencies, has_dates]: [bool; 2],
         ignored_columns: &mut Vec<String>,
     ) -> Result<(), LineError> {
+        let is_own = |heading: &str| is_own_currency_heading(heading, amount_heading);
+        let has_own_currency = self.columns[0].first_value.is_some() && is_own(currency_heading)
+            || (columns.iter()).any(|column| is_own(&column.heading) && column.has_currencies());
         let mut dated_columns = Vec::new();
         for column in columns {
             let find_alias = |kind: Column| {
@@ -227,10 +233,16 @@ impl Qualifiers {
                     continue;
                 }
             };
-            for (line, text) in column.iter_values() {
-                (qualifier.merge_value(line, text)).map_err(|kind| kind.attach_line(line))?;
+            let outcome = column.iter_values().try_for_each(|(line, text)| {
+                (qualifier.merge_value(line, text)).map_err(|kind| kind.attach_line(line))
+            });
+            let may_have_mix =
+                has_own_currency && aliases == (None, None) && !is_own(&column.heading);
+            match outcome {
+                Ok(()) => self.columns.push(qualifier),
+                Err(_) if may_have_mix => {}
+                Err(error) => return Err(error),
             }
-            self.columns.push(qualifier);
         }
         // The start and the end of a file's only loan are no dates of the file.
         if dated_columns.len() > 1 {
@@ -249,28 +261,27 @@ impl Qualifiers {
         Ok(())
     }
 
-    /// Refuses a file whose clearest dates contradict `as_of`. Dates that may be about something else do so
-    /// only if one is earlier and none matches.
+    /// Refuses a file whose clearest dates contradict `as_of`. Of those that may be about something else, the first
+    /// labelled one must match. Unlabelled ones contradict it only if one is shortly before it and none matches.
     fn check_dates(&self, as_of: Timestamp) -> Result<(), LineError> {
-        let dates = (self.columns.iter())
-            .filter(|column| !column.is_currency && column.first_value.is_some());
-        let rank = dates.clone().map(|date| date.rank).max();
-        let dates = dates.filter(|date| Some(date.rank) == rank);
-        let is_match = |date: &&Qualifier| {
-            date.list_times()
-                .iter()
-                .any(|time| time.contains_time(as_of))
-        };
-        let is_earlier = |date: &&Qualifier| {
-            date.list_times()
-                .iter()
-                .any(|time| time.is_day_before(as_of))
-        };
-        let contradiction = match rank >= Some(DateRank::Partial) {
-            true => dates.clone().find(|date| !is_match(date)),
-            false if dates.clone().any(|date| is_match(&date)) => None,
-            false => dates.clone().find(is_earlier),
-        };
+        let is_time_of_day =
+            |date: &&Qualifier| matches!(date.list_times()[..], [StatedTime::SecondOfDay(_), ..]);
+        let (times, mut dates): (Vec<_>, Vec<_>) = (self.columns.iter())
+            .filter(|column| !column.is_currency && column.first_value.is_some())
+            .partition(is_time_of_day);
+        let rank = dates.iter().map(|date| date.rank).max();
+        dates.retain(|date| Some(date.rank) == rank);
+        let is_match =
+            |date: &Qualifier| (date.list_times().iter()).any(|time| time.contains_time(as_of));
+        let is_outdated =
+            |date: &Qualifier| (date.list_times().iter()).any(|time| time.is_recent_day(as_of));
+        match rank {
+            Some(DateRank::Labelled) => dates.truncate(1),
+            Some(DateRank::Unlabelled) if dates.iter().any(|date| is_match(date)) => dates.clear(),
+            Some(DateRank::Unlabelled) => dates.retain(|date| is_outdated(date)),
+            _ => {}
+        }
+        let contradiction = dates.into_iter().chain(times).find(|date| !is_match(date));
         contradiction.map_or(Ok(()), |date| {
             let expected = format!("{as_of:.0} or its date without a time");
             Err(date.build_error(expected, !date.list_times().is_empty()))

@@ -145,6 +145,12 @@ pub(crate) fn find_currency_subject(heading: &str) -> Option<String> {
     )
 }
 
+/// Returns whether `heading` is that of a currency, and is named after `amount_heading`.
+pub(crate) fn is_own_currency_heading(heading: &str, amount_heading: &str) -> bool {
+    let amounts = String::from_iter(iter_words(&amount_heading.to_lowercase()));
+    find_currency_subject(heading) == Some(amounts)
+}
+
 /// Returns the labels of the currencies in a title, if it states one of them for the amounts, as
 /// `All amounts in JPY` does and `USD swaps desk` does not, and [`StatedCurrency::is_partial`].
 pub(crate) fn list_stated_currencies(text: &str) -> (Vec<String>, bool) {

@@ -10,6 +10,9 @@ use crate::table::cell::contains_word;
 
 const SECONDS_PER_DAY: i64 = 86_400;
 
+/// It includes the file of the previous annual report. An older date is rather that of a law or a template, or a code.
+const RECENT_DAY_COUNT: i64 = 400;
+
 /// `01/02/2027` has two readings. It contradicts a job only if both do.
 const DATE_FORMATS: [&str; 23] = [
     "%Y年%m月%d日",
@@ -73,9 +76,10 @@ impl StatedTime {
         Self::Second(time.as_second())
     }
 
-    /// Returns whether this is a day that ends before `time`.
-    pub(crate) fn is_day_before(&self, time: Timestamp) -> bool {
-        matches!(*self, Self::Day(start) if start + SECONDS_PER_DAY <= time.as_second())
+    /// Returns whether this is one of the [`RECENT_DAY_COUNT`] days before that of `time`.
+    pub(crate) fn is_recent_day(&self, time: Timestamp) -> bool {
+        let count_days = |start| (time.as_second() - start) / SECONDS_PER_DAY;
+        matches!(*self, Self::Day(start) if (1..=RECENT_DAY_COUNT).contains(&count_days(start)))
     }
 
     pub(crate) fn contains_time(&self, time: Timestamp) -> bool {

@@ -1,7 +1,7 @@
 //! The distinct values of the columns that are not read, which may state a scale, a sign, a currency or a date.
 
 use crate::group_ids::is_placeholder;
-use crate::stated_currencies::{is_currency_cell, is_same_text};
+use crate::stated_currencies::{find_other_code, is_currency_cell, is_same_text};
 use crate::stated_times::is_date;
 use crate::table::TableSummary;
 use crate::table::cell::MAX_EXAMINED_BYTES;
@@ -59,15 +59,15 @@ impl OtherColumn {
             .map(|value| (value.first_line, &*value.text))
     }
 
-    /// Returns whether most rows with a value have a currency, or most values are one.
+    /// Returns whether most values are currencies, or most rows with a value have one. One rare code, such as
+    /// the product `BND` beside `LOAN`, is a coincidence.
     pub(crate) fn has_currencies(&self) -> bool {
-        let currency_count = self
-            .iter_values()
-            .filter(|(_, text)| is_currency_cell(text))
-            .count();
+        let texts = self.iter_values().map(|(_, text)| text);
+        let currencies = Vec::from_iter(texts.filter(|text| is_currency_cell(text)));
+        let is_rare_code = matches!(currencies[..], [text] if find_other_code(text).is_some());
         !self.is_beside_table
-            && (2 * currency_count > self.iter_values().count()
-                || self.has_majority(|value| is_currency_cell(&value.text)))
+            && (2 * currencies.len() > self.iter_values().count()
+                || !is_rare_code && self.has_majority(|value| is_currency_cell(&value.text)))
     }
 
     /// Returns the line and the text of the column's only value, if that is a date and most rows have it.

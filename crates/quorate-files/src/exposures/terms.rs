@@ -10,8 +10,7 @@ use crate::error::{FileErrorKind, LineError};
 use crate::options::InputOptions;
 use crate::qualifiers::Qualifiers;
 use crate::scale::Scale;
-use crate::stated_currencies::{find_currency_subject, list_heading_currencies};
-use crate::table::cell::iter_words;
+use crate::stated_currencies::{is_own_currency_heading, list_heading_currencies};
 use crate::table::{Column, TableSource, TableSummary, read_table_with_headings};
 
 /// What the rows of a table say about its amounts.
@@ -150,6 +149,7 @@ pub(super) fn read_other_qualifiers<const N: usize>(
     qualifiers.set_as_of_heading(&summary.headings[3]);
     qualifiers.add_other_columns(
         &select_own_columns(columns, heading, options),
+        [heading, &summary.headings[2]],
         [
             headings[2].is_none() && list_heading_currencies(heading).is_empty(),
             headings[3].is_none(),
@@ -204,10 +204,8 @@ pub(crate) fn check_value_column(
             Ok(())
         })?;
     // A column such as `limit_currency` describes these numbers, and `currency` then describes the row.
-    let is_own_currency = |heading: &&String| {
-        let amounts = String::from_iter(iter_words(&summary.headings[1].to_lowercase()));
-        find_currency_subject(heading) == Some(amounts)
-    };
+    let is_own_currency =
+        |heading: &&String| is_own_currency_heading(heading, &summary.headings[1]);
     let currency_heading = summary.layout.ignored_columns.iter().find(is_own_currency);
     if currency_heading.is_some()
         && options.find_heading("currency").is_none()

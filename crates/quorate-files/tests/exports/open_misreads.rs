@@ -39,6 +39,26 @@ fn a_date_with_an_unknown_month_name_is_checked() {
 }
 
 #[test]
+#[should_panic(expected = "each file is accepted")]
+fn an_unknown_column_with_other_days_or_named_currencies_is_refused() {
+    let columns = [
+        ("Stichtag", "05.01.2027", "06.01.2027"),
+        ("Stichtag", "07.01.2027", "07.01.2027"),
+        (
+            "DT,loaded",
+            "2027-01-05,2027-01-06",
+            "2027-01-05,2027-01-06",
+        ),
+        ("Curr", "EUR - Euro", "USD - US Dollar"),
+    ];
+    let is_refused = |(heading, first, second)| {
+        let text = format!("counterparty_id,exposure,{heading}\nA,2,{first}\nA,3,{second}\n");
+        read_amounts(text, json!({})) != "[A 5.00]"
+    };
+    assert!(columns.into_iter().any(is_refused), "each file is accepted");
+}
+
+#[test]
 #[should_panic(expected = "a text about other numbers refuses the file")]
 fn a_text_about_other_numbers_refuses_no_file() {
     let texts = [

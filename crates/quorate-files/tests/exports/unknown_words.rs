@@ -113,3 +113,65 @@ fn a_file_whose_only_date_is_earlier_is_refused() {
         ),
     ]);
 }
+
+#[test]
+fn the_first_date_after_any_as_of_label_must_match() {
+    let cases = [
+        ("Positions as of 2027-01-07#x||", MISMATCH),
+        ("Acme Bank,,As of:,2027-01-07#x||", MISMATCH),
+        (
+            "Balances as of 2027-01-05\nFX rates as of 2027-01-06#x||",
+            MISMATCH,
+        ),
+        (
+            "Balances as of 2027-01-06\nFX rates as of 2027-01-05#x||",
+            AMOUNTS,
+        ),
+    ];
+    assert_column_cases("as_of=", &cases);
+}
+
+#[test]
+fn a_time_without_a_date_overrides_no_date() {
+    let cases = [
+        ("as_of_time,DT|17:00,2027-01-05|17:00,2027-01-05", MISMATCH),
+        ("Acme, as of 2027-01-05#as_of_time|17:00|17:00", MISMATCH),
+        ("as_of_time,DT|16:00,2027-01-06|16:00,2027-01-06", MISMATCH),
+        ("as_of_time,DT|17:00,2027-01-06|17:00,2027-01-06", AMOUNTS),
+    ];
+    assert_column_cases("as_of=", &cases);
+}
+
+#[test]
+fn an_unlabelled_date_from_years_before_the_job_refuses_no_file() {
+    let cases = [
+        ("Regulation 575/2013 of 26 June 2013#x||", AMOUNTS),
+        ("Template 2.1 (2024-03-01)#x||", AMOUNTS),
+        ("bank_code|20041111|20041111", AMOUNTS),
+        ("Stichtag|31.12.2025|31.12.2025", MISMATCH),
+        ("Acme Bank as of 2013-06-26#x||", MISMATCH),
+    ];
+    assert_column_cases("as_of=", &cases);
+}
+
+#[test]
+fn one_rare_code_among_other_values_is_no_currency() {
+    assert_csv_cases(&[
+        ("exposure,product\nA,1,BND\nA,2,BND\nA,4,LOAN", "[A 7.00]"),
+        ("exposure,branch\nA,1,MAD\nA,2,MAD\nA,4,BCN", "[A 7.00]"),
+        ("exposure,Curr\nA,1,EUR\nA,2,EUR\nA,4,XAU", "differs from"),
+    ]);
+}
+
+#[test]
+fn the_currency_that_is_named_after_the_amounts_settles_a_mix_in_another_column() {
+    let cases = [
+        ("exposure_currency,collateral_ccy|EUR,USD|EUR,JPY", AMOUNTS),
+        ("collateral_ccy,ExposureCcyCd|USD,EUR|JPY,EUR", AMOUNTS),
+        ("collateral_ccy,ExposureCcyCd|USD,EUR|JPY,USD", "differs"),
+        ("exposure_currency,Curr|,USD|,JPY", "differs"),
+        ("exposure_currency,currency|EUR,USD|EUR,JPY", "differs"),
+        ("exposure_currency,Hauswährung|EUR,CHF|EUR,CHF", MISMATCH),
+    ];
+    assert_column_cases("currency=", &cases);
+}
