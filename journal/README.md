@@ -128,6 +128,7 @@ One file per design decision: the problem, the options, their measurements and w
 - [Recovery of many retained jobs](retained-jobs.md)
 - [What deletes data, or declares it lost](deletion-audit.md)
 - [One inventory of what a party needs](inventory.md)
+- [Review of segments, result links, the inventory and the reader](review-storage-reader.md)
 - [Transport and link emulation](transport.md)
 - [Congestion control](congestion-control.md)
 - [Packet loss](packet-loss.md)

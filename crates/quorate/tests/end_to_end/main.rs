@@ -50,6 +50,7 @@ mod removed_parties;
 mod report_sets;
 mod resources;
 mod restored_epochs;
+mod result_links;
 mod results;
 mod retirement_confirmations;
 mod rolling_upgrade;

@@ -6,7 +6,9 @@ use quorate_client::{
     AmendmentOptions, ClientError, InputValues, Job, JobId, JobState, JobStatus, ListOptions,
 };
 use quorate_component::storage::BlobName;
+use quorate_engine::engine::Message::Job as JobMessage;
 use quorate_protocol::directory::DirectoryConfig;
+use quorate_protocol::message::Message;
 
 use crate::amendments::{
     amend_list, choose_parameters, create_series, submit_input, submit_inputs,
@@ -198,6 +200,53 @@ async fn the_timeout_of_a_page_counts_the_parties_that_answered() {
     assert!(message.ends_with(": 2 parties answered"), "{message}");
 }
 
+fn is_checkpoint(name: &BlobName) -> bool {
+    matches!(name, BlobName::Checkpoint(_))
+}
+
+/// Fills the disks of the first `party_count` parties after their first checkpoint, and returns the status of the job.
+async fn hold_at_first_checkpoint(cluster: &Cluster, party_count: usize) -> JobStatus {
+    while !(cluster.lock_world().nodes[..party_count].iter()).all(|node| node.is_disk_full) {
+        for node in &mut cluster.lock_world().nodes {
+            node.is_disk_full = node.blobs.keys().any(is_checkpoint);
+        }
+        tokio::time::sleep(LATENCY / 2).await;
+    }
+    let status = cluster.read_status("hourly@1").await;
+    assert!(
+        status.state == JobState::Running && status.committed_layer > 0,
+        "{status:?}"
+    );
+    status
+}
+
+/// A party without a snapshot counts as proof that it has never stored one.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the committed layer has fallen")]
+async fn the_committed_layer_does_not_fall_after_a_lost_snapshot_and_a_total_restart() {
+    let cluster = Cluster::start_default().await;
+    let series = create_series(&cluster, None).await;
+    cluster.stop_parties([3]);
+    submit_inputs(&cluster, &series, 1, 0..4).await;
+    let status = hold_at_first_checkpoint(&cluster, 3).await;
+    cluster.stop_parties(0..3);
+    tokio::time::sleep(2 * LATENCY).await;
+    (cluster.lock_world().nodes.iter_mut()).for_each(|node| node.is_disk_full = false);
+    (cluster.lock_world().nodes[0].blobs).retain(|name, _| !is_checkpoint(name));
+    let restart = async {
+        cluster.start_parties(0..4);
+        sleep_seconds(3).await;
+        cluster.read_status("hourly@1").await
+    };
+    let is_job_message =
+        |_, _, message: &Message| matches!(message, Message::Engine(JobMessage { .. }));
+    let later = cluster.run_with_drops(is_job_message, restart).await;
+    assert!(
+        !later.has_quorum || later.committed_layer >= status.committed_layer,
+        "the committed layer has fallen: {later:?} after {status:?}"
+    );
+}
+
 #[tokio::test(start_paused = true)]
 async fn the_committed_layer_does_not_fall_after_a_total_restart() {
     for is_dealt in [false, true] {
@@ -207,19 +256,7 @@ async fn the_committed_layer_does_not_fall_after_a_total_restart() {
         for bank in 0..4 {
             submit_input(&cluster, &series, bank, 1).await.unwrap();
         }
-        // Full disks keep the job at its first checkpoint.
-        let is_checkpoint = |name: &BlobName| matches!(name, BlobName::Checkpoint(_));
-        while !(cluster.lock_world().nodes.iter()).all(|node| node.is_disk_full) {
-            for node in &mut cluster.lock_world().nodes {
-                node.is_disk_full = node.blobs.keys().any(is_checkpoint);
-            }
-            tokio::time::sleep(LATENCY / 2).await;
-        }
-        let status = cluster.read_status("hourly@1").await;
-        assert!(
-            status.state == JobState::Running && status.committed_layer > 0,
-            "{status:?}"
-        );
+        let status = hold_at_first_checkpoint(&cluster, 4).await;
         cluster.stop_parties(0..4);
         tokio::time::sleep(2 * LATENCY).await;
         (cluster.lock_world().nodes.iter_mut()).for_each(|node| node.is_disk_full = false);
