@@ -49,6 +49,9 @@ Above 32 banks, the concurrent submissions of a bank without a party therefore s
 
 ## Still open
 
+- **With a process per job, the jobs of many banks all end late.** On separate machines 250 banks took 39 s, with the new uploads and full links, but the median job took 37 s. The likely cause is that turns go
+  in the order in which processes start, and gateways serve by deadline, which a process learns only once it has a turn. One bank that starts a job last delays it. A turn holder could cache
+  the deadlines of all open jobs, by which the waiting processes would then queue. A manifest has the right order.
 - A bank that submits alone among hundreds still takes about three times as long as before: three waves of turns, through distant gateways. A gateway that reported its queue could end both at once.
 - The 2,048 turns and the 4 s are estimates. Only separate machines can tune them.
 - A submission takes four round trips before its upload: TCP, TLS, the definition and the slot. The slot of a single job could be read with its definition.

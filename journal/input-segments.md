@@ -41,6 +41,7 @@ With 249 manifests of 10 jobs of 4,000 rows, the loop took 2.5 ms per submission
 | the sender's scan of all transfers | 20% | that of the uploads |
 | TLS, sockets and the emulation | about 35% | none |
 | the signature on a proposal | 6.7% | The task that verifies a relayed request now verifies it too. Only the gateway, or a party with a direct connection, does so on the loop. |
+| the scan of all pending requests for each loaded input | below 3% with 2,000 in progress, and growing with them | an index by blob |
 | the rest of a commit, with the signature of its receipt | 6% | none: a task for the signature would cost half of what it saves |
 
 A relayed proposal still has two signatures. The bank's signature on the value does not cover the relay's nonce, so with it alone a relay could obtain authentic answers to an earlier proposal.

@@ -410,14 +410,7 @@ impl Service {
 
     /// Answers the requests for the blob `digest`.
     pub(crate) fn send_content(&mut self, context: &mut Context, digest: Digest, data: &Bytes) {
-        let requesters: Vec<_> = (self.requests.iter_requests())
-            .filter(|(_, request)| {
-                request.is_started
-                    && matches!(request.body, RequestBody::GetContent(_, blob, _) if blob == digest)
-            })
-            .map(|(requester, _)| requester)
-            .collect();
-        for requester in requesters {
+        for requester in self.requests.find_blob_requesters(digest) {
             if let Some(request) = self.requests.remove_request(requester)
                 && let RequestBody::GetContent(_, _, indices) = request.body
                 && send_chunks(context, requester, data, indices) < data.len()

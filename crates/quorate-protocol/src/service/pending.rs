@@ -6,7 +6,7 @@ use std::mem::Discriminant;
 use quorate_api::job_id::JobId;
 use quorate_api::limits::MAX_PENDING_REQUEST_COUNT;
 use quorate_api::request::{RequestBody, Response, ResponseBody};
-use quorate_types::ids::{ClientId, MemberId};
+use quorate_types::ids::{ClientId, Digest, MemberId};
 use quorate_types::time::Timestamp;
 
 use super::relay::{ReturnPath, return_response};
@@ -64,6 +64,8 @@ pub(super) struct PendingRequests {
     by_origin: BTreeMap<Origin, BTreeMap<u64, PendingRequest>>,
     /// Keyed by the ID without its occurrence, since an occurrence depends on its predecessors.
     by_job_name: BTreeMap<JobId, BTreeSet<Requester>>,
+    /// The downloads. Every input that the party loads is looked up here, while thousands of proposals are pending.
+    by_blob: BTreeSet<(Digest, Requester)>,
 }
 
 impl PendingRequests {
@@ -72,6 +74,9 @@ impl PendingRequests {
     }
 
     pub(super) fn insert_request(&mut self, requester: Requester, request: PendingRequest) {
+        if let RequestBody::GetContent(_, digest, _) = request.body {
+            self.by_blob.insert((digest, requester));
+        }
         let name = request.job.with_occurrence(None);
         self.by_job_name.entry(name).or_default().insert(requester);
         let requests = self.by_origin.entry(requester.origin).or_default();
@@ -81,6 +86,9 @@ impl PendingRequests {
     pub(super) fn remove_request(&mut self, requester: Requester) -> Option<PendingRequest> {
         let requests = self.by_origin.get_mut(&requester.origin)?;
         let request = requests.remove(&requester.request_id)?;
+        if let RequestBody::GetContent(_, digest, _) = request.body {
+            self.by_blob.remove(&(digest, requester));
+        }
         let name = request.job.with_occurrence(None);
         let requesters = self.by_job_name.get_mut(&name)?;
         requesters.remove(&requester);
@@ -124,6 +132,21 @@ impl PendingRequests {
         .take_while(|requester| requester.origin.client.member == member)
         .copied()
         .collect()
+    }
+
+    /// Returns the requesters of the blob `digest` whose load has started.
+    pub(super) fn find_blob_requesters(&self, digest: Digest) -> Vec<Requester> {
+        let (member, connection) = (MemberId(0), 0);
+        let first = Requester::new(ClientId { member, connection }, 0);
+        let is_started = |requester: &Requester| {
+            (self.by_origin.get(&requester.origin))
+                .and_then(|requests| requests.get(&requester.request_id))
+                .is_some_and(|request| request.is_started)
+        };
+        (self.by_blob.range((digest, first)..))
+            .map_while(|&(blob, requester)| (blob == digest).then_some(requester))
+            .filter(is_started)
+            .collect()
     }
 
     pub(super) fn iter_requests(&self) -> impl Iterator<Item = (Requester, &PendingRequest)> {
