@@ -41,6 +41,34 @@ Hence the witness. A model-labelled review then flipped a bit of the group's ind
 **A top-k after any operation.** The filter required a polynomial operand, because a comparison of values outside their ranges depends on its mask, and two epochs could then publish two operands under one
 conversion mask. Inputs have had range proofs since, so that condition was dropped.
 
+**A top-k at any length.** Over 500,000 elements, the filter ranks the maxima of groups, and the candidates of the k best groups are ranked in the prime field. The report's chunks would save about 60 rounds,
+but they read a report's inputs and have no way back to integers.
+
+## Measurements
+
+Per party, at 11 parties with links of 20 to 150 ms and no bandwidth cap, from `scripts/time-programs.py`. The two short examples alternated with 0.5.0 three times on an idle machine with 32 threads. The other
+rows ran once, against earlier figures of 0.5.0.
+
+| program | 0.5.0: s, MB sent, CPU s | on bits | target | met |
+| --- | --- | --- | --- | --- |
+| 10^6 comparisons | 2,822 MB | 15.3, 494, 6.3 | 0.2 times the bytes | 0.18 |
+| 10^4 secret divisions | 1,345 MB | 11.2, 93, 1.5 | the same | 0.07 |
+| nine quantiles of 40,000 | 2,337 MB | 12.9, 382, 4.3 | the same | 0.16 |
+| `herfindahl_index` | 17.7 to 20.4, 724, 7.2 | 10.4 to 10.9, 323, 2.9 | 0.35 times the time | **no: 0.58** |
+| `capital_ratios` | 15.1 to 16.6, 720, 7.0 | 11.4 to 12.1, 353, 3.3 | 0.5 times | **no: 0.76** |
+| `worst_scenarios` | 159 | 62, 3,027, 50 | 0.25 times | **no: 0.39** |
+| `compare` | 9 hops, 119 MB, 1.2 | 10 hops, 39 MB, 0.37 | no regression | |
+
+The wrong guess was that these examples were bound by bytes. The two short ones wait for 76 to 79 rounds, of which 40 are the ten steps of long division. Wider steps would take the coded form and two hops per round.
+What would help is a reciprocal of the few divisors, computed while the dividends are converted, and one multiplication on bits. `worst_scenarios` is bound by one thread: its stages run one after another,
+and a quarter of a party's CPU time is PRSS keystream. Independent chunks would have to run concurrently.
+
+Two later changes, by count. A quantile of quotients reads the bits that the division has converted back, which saves 9 rounds. The test for an overflow of a limited quotient runs beside the division, which saves about 3.
+
+**Expected shortfall** over 40,000 counterparties and 250 scenarios has 10 million losses. It opens 2.5 GB in 652 rounds and a party sends 7.7 GB, so its limit at 1 Gbit/s is 62 s.
+On a machine under heavy load it took 382 s and 143 CPU s, and a party peaked at 1,260 MB. The random bits for the way back were 96 MB of every checkpoint, so over 4 million of them are now sampled after the selection.
+The banks supply sensitivities, and the scenarios are public. A bank's own matrix of 10 million losses is still refused: a stage holds all inputs that it adds up, which would be 880 MB.
+
 ## What stays in the prime field
 
 The prime-field comparison was not deleted. It takes 5 rounds instead of 9, which is what a short vector waits for. It is also the only one with dealt randomness, and the range tests of old

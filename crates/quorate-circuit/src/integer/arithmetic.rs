@@ -73,9 +73,12 @@ impl Planner {
     /// to `maximum`, which must not exceed [`MAX_SPAN`].
     pub fn decompose_bits(&mut self, value: Vector, offset: i64, maximum: u64) -> Vec<Vector> {
         let bit_count = count_bits(maximum);
+        if let (0, Some(bits)) = (offset, self.find_decomposition(value, bit_count)) {
+            return bits;
+        }
         if self.should_convert(value.length) {
             let planes = self.convert_to_planes(value, offset, bit_count);
-            return self.convert_each_plane(&planes);
+            return self.convert_each_plane(&planes, bit_count * value.length);
         }
         let cost = TaskCost::new(
             MaskedIntegers::count_decomposition_layers(bit_count),

@@ -61,23 +61,19 @@ impl Planner {
             quotient = [digit, quotient].concat();
         }
         if let Some(limit) = limit {
-            let flags = [operands.is_negative];
-            let planes = [
-                &flags,
-                &quotient[..],
-                &operands.multiples[..divisor_bit_count],
-                high_planes,
-            ]
-            .concat();
+            // The quotient has lost its high bits where the part of the numerator above them reaches the divisor.
+            let [divisor, high] =
+                [&operands.multiples[..divisor_bit_count], high_planes].map(|bits| Planes {
+                    bits: bits.to_vec(),
+                    is_signed: false,
+                });
+            let is_complete = match high_planes {
+                [] => operands.is_divisor_nonzero,
+                _ => self.compare_planes(&divisor, &high),
+            };
+            let planes = [&[operands.is_negative, is_complete], &quotient[..]].concat();
             quotient = self.map_planes(&planes, bit_count, 1, move |builder, nodes| {
-                let (quotient, rest) = nodes[1..].split_at(bit_count);
-                saturate_quotient(
-                    builder,
-                    nodes[0],
-                    quotient,
-                    rest.split_at(divisor_bit_count),
-                    limit,
-                )
+                saturate_quotient(builder, nodes[0], nodes[1], &nodes[2..], limit)
             });
         }
         let is_signed = low < 0;
@@ -211,23 +207,18 @@ fn find_digit(
     )
 }
 
-/// Limits the unsigned `quotient` so that the signed one is at most `limit` in absolute value. It has lost its
-/// high bits where `high_numerator`, the part of the numerator above them, reaches the `divisor`.
+/// Limits the unsigned `quotient` so that the signed one is at most `limit` in absolute value. It is above that
+/// wherever `is_complete` is not set.
 fn saturate_quotient(
     builder: &mut Builder,
     is_negative: NodeId,
+    is_complete: NodeId,
     quotient: &[NodeId],
-    (divisor, high_numerator): (&[NodeId], &[NodeId]),
     limit: i64,
 ) -> Vec<NodeId> {
     let length = builder.get_length(is_negative);
     let [zero, one] = [0, 1].map(|bit| builder.create_constant(bit, length));
-    let [left, right] = [high_numerator, divisor].map(|planes| {
-        let mut planes = planes.to_vec();
-        planes.resize(high_numerator.len().max(divisor.len()), zero);
-        planes
-    });
-    let has_overflowed = compare_for_product(builder, &left, &right, one);
+    let has_overflowed = builder.complement_bits(is_complete);
     let [lowered, limit] = [limit - 1, limit].map(|bound| {
         Vec::from_iter((0..quotient.len()).map(|bit| [zero, one][(bound >> bit & 1) as usize]))
     });

@@ -32,6 +32,10 @@ const COLUMN_VECTOR_COUNT: usize = 13;
 const MAX_INTEGER_COUNT: usize = 1 << 16;
 const MAX_BIT_COUNT: usize = 1 << 19;
 
+/// The most random bits that are sampled before the binary stages that compute their result bits. Each takes 8 bytes
+/// in every checkpoint until it is used, and later ones take two more stages.
+const MAX_EARLY_BIT_COUNT: usize = 1 << 22;
+
 impl Planner {
     /// Starts a plan of the prime field that needs PRSS. It converts to bits for every operation of at least
     /// `min_converted_count` comparisons.
@@ -115,9 +119,16 @@ impl Planner {
 
     /// Returns `bits` in the prime field, as a view.
     pub fn convert_bits(&mut self, bits: Vector) -> Vector {
+        self.convert_some_bits(bits, bits.length)
+    }
+
+    /// Like [`Self::convert_bits`], for some of the `total_count` bits of one result.
+    fn convert_some_bits(&mut self, bits: Vector, total_count: usize) -> Vector {
         self.join_chunks(&[bits], MAX_BIT_COUNT, |planner, chunks| {
             let length = chunks[0].length;
-            let (masks, mask_planes) = planner.sample_masks(length, planner.find_phase(chunks));
+            let phase =
+                planner.find_phase(chunks) + 2 * usize::from(total_count > MAX_EARLY_BIT_COUNT);
+            let (masks, mask_planes) = planner.sample_masks(length, phase);
             let publish_bits = move |builder: &mut Builder, nodes: &[NodeId], _: &_| {
                 let masks = builder.concatenate_values(&nodes[1..]);
                 let masks = builder.gather_strided(masks, 0, &[(length, 1)]);
@@ -142,22 +153,38 @@ impl Planner {
 
     /// Returns the integers with the bit `planes`, in two's complement if `is_signed`.
     pub fn convert_from_planes(&mut self, planes: &[Vector], is_signed: bool) -> Vector {
-        self.join_chunks(planes, MAX_BIT_COUNT / planes.len(), |planner, chunks| {
-            let bits = planner.convert_each_plane(chunks);
+        let mut bits = self.join_chunks(planes, MAX_BIT_COUNT / planes.len(), |planner, chunks| {
+            let mut bits = planner.convert_each_plane(chunks, planes.len() * planes[0].length);
             let mut summands = Vec::from_iter(
-                bits.into_iter()
+                bits.iter()
                     .enumerate()
-                    .map(|(bit, plane)| (1 << bit, plane)),
+                    .map(|(bit, &plane)| (1 << bit, plane)),
             );
             summands[planes.len() - 1].0 *= if is_signed { -1 } else { 1 };
-            vec![planner.combine_vectors(&summands, 0)]
-        })[0]
+            bits.push(planner.combine_vectors(&summands, 0));
+            bits
+        });
+        let integers = bits.remove(planes.len());
+        if !is_signed {
+            self.decompositions.insert(integers.get_variable(), bits);
+        }
+        integers
     }
 
-    /// Like [`Self::convert_bits`] for each of the `planes`, which have one length.
-    pub fn convert_each_plane(&mut self, planes: &[Vector]) -> Vec<Vector> {
+    /// Returns the low `bit_count` bits of `value` in the prime field, if [`Self::convert_from_planes`] has converted them.
+    pub fn find_decomposition(&self, value: Vector, bit_count: usize) -> Option<Vec<Vector>> {
+        Some(
+            self.decompositions
+                .get(&value.get_variable())?
+                .get(..bit_count)?
+                .to_vec(),
+        )
+    }
+
+    /// Like [`Self::convert_bits`] for each of the `planes`, which have one length and are part of `total_count` bits.
+    pub fn convert_each_plane(&mut self, planes: &[Vector], total_count: usize) -> Vec<Vector> {
         let (length, bits) = (planes[0].length, self.concatenate_vectors(planes));
-        let bits = self.convert_bits(bits);
+        let bits = self.convert_some_bits(bits, total_count);
         let starts = (0..bits.length).step_by(length);
         Vec::from_iter(starts.map(|start| self.slice_vector(bits, start..start + length)))
     }

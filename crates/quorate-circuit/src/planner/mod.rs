@@ -12,6 +12,8 @@ mod footprint;
 mod operations;
 mod schedule;
 
+use std::collections::BTreeMap;
+
 use quorate_math::Field;
 
 use crate::stage::{NodeId, VariableId};
@@ -106,6 +108,8 @@ pub(crate) struct Planner {
     min_converted_count: Option<usize>,
     /// The largest argument of [`Self::should_convert`].
     max_comparison_count: usize,
+    /// The bits in the prime field of each unsigned result of [`Self::convert_from_planes`].
+    decompositions: BTreeMap<VariableId, Vec<Vector>>,
     tasks: Vec<Task>,
     /// Per vector, the index of its task.
     producers: Vec<usize>,
@@ -119,6 +123,7 @@ impl Planner {
             field,
             min_converted_count: None,
             max_comparison_count: 0,
+            decompositions: BTreeMap::new(),
             tasks: Vec::new(),
             producers: Vec::new(),
             total_size_bytes: 0,

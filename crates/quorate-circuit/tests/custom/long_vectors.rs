@@ -1,6 +1,9 @@
 //! Operations that are long enough to be converted to bits, or to be divided into chunks.
 
-use quorate_circuit::{CostEstimate, Program};
+use bytes::Bytes;
+use quorate_circuit::custom::Reduction;
+use quorate_circuit::stage::Step;
+use quorate_circuit::{CostEstimate, Program, ProgramContext, evaluate_cleartext};
 use quorate_math::SharingParameters;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -122,5 +125,55 @@ fn a_top_k_that_is_within_the_limits_only_with_its_filter_is_accepted() -> TestR
     let (_, indices) = example.builder.find_top_k(values, 200)?;
     let cost = count_cost(&example, &[indices])?;
     assert!(cost.opened_bytes < 250 * 4_000_000, "{cost:?}");
+    Ok(())
+}
+
+#[test]
+fn the_quantiles_of_quotients_read_their_converted_bits() -> TestResult {
+    let mut example = Example::new();
+    let dividends = add_random_input(&mut example, &[5000], 20)?;
+    let divisors = add_random_input(&mut example, &[5000], 12)?;
+    let quotients = example
+        .builder
+        .divide_arrays(dividends, divisors, 10, Some(1000))?;
+    let zero = example.builder.create_scalar(0)?;
+    let copies = example.builder.add_arrays(quotients, zero)?;
+    let [direct, copied] = [quotients, copies]
+        .map(|array| example.builder.select_ranks(array, vec![7, 2500, 4999], 0));
+    let (direct, copied) = (direct?, copied?);
+    assert!(
+        count_cost(&example, &[direct])?.round_count < count_cost(&example, &[copied])?.round_count
+    );
+    example.evaluate_arrays(&[direct]).map(drop)
+}
+
+#[test]
+#[ignore = "second tier"]
+fn a_large_result_is_converted_back_under_late_random_bits() -> TestResult {
+    let mut example = Example::new();
+    let values = add_random_input(&mut example, &[80_000, 2], 54)?;
+    let maxima = example
+        .builder
+        .reduce_axes(Reduction::Maximum, values, Some(&[1]))?;
+    let program = example.build_program(&[maxima])?;
+    let parts = program.encode_input(0, &program.flatten_input(0, &example.arrays)?)?;
+    let (job, context) = (
+        Program::Custom(program.clone()),
+        ProgramContext::with_banks(1, [0]),
+    );
+    let fields = (0..program.get_stage_count()).map(|index| {
+        match job.build_step(&context, &vec![Bytes::new(); index]) {
+            Ok(Step::Stage(stage)) => Some(stage.field),
+            _ => None,
+        }
+    });
+    let mut fields = Vec::from_iter(fields);
+    fields.dedup();
+    assert_eq!(fields.len(), 5, "{fields:?}");
+    let views = evaluate_cleartext(&job, &context, &[(0, parts)].into())?;
+    assert_eq!(
+        program.decode_output(0, &views[0]),
+        program.evaluate_outputs(&[(0, example.arrays)].into())
+    );
     Ok(())
 }

@@ -62,7 +62,7 @@ fn evaluate_both_ways(
         assert!(evaluate_cleartext(&Program::Custom(program.clone()), &context, &parts)? == views);
     }
     // The sizes have 2, 11 and 19 groups of key holders.
-    let (party_count, threshold) = match views.concat().len() / 8 % 7 {
+    let (party_count, threshold) = match program.to_json().len() % 16 {
         1 => (11, 3),
         2 => (13, 4),
         _ => (3, 1),
