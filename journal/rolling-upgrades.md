@@ -42,6 +42,8 @@ Five weakened rules each give a counterexample: a switch without a certificate, 
 The last rule exists for the change of the parties. Parties that join during a trial can lack the final release, and a late "failed" certificate then splits the cluster for good. So a stalled party votes to repeat the trial.
 No party starts a trial during a change, but safety does not depend on that.
 
+A party first voted only if it had itself heard that all others had the release. The last bank has just restarted, so four parties that failed then left six votes. Now t+1 parties that have seen it also suffice.
+
 Wrong guesses: three parties with a quorum of two looked sufficient, since the rule needs no intersection. But two releases cannot split three parties, and the model missed the absent failure vote. Keeping every vote of every epoch, without symmetry, did not end within a minute.
 
 The model omits the timers, the drain, and the uncertified first decision. `tests/coordinator.rs` covers those under a fake clock.
@@ -57,6 +59,7 @@ The model omits the timers, the drain, and the uncertified first decision. `test
 
 The installed executable reads only `state_file` from the configuration. The running one calls its `party check` at the start and again before the vote, so a key that only one of them knows is found in time.
 Without a record, the earliest release that passes its check runs, and learns the certificate from a peer.
+At first only the members of live epochs could ask for it, so a joining party with both executables stayed with the earlier one, and its change never became ready. The keys of approved changes are now admitted too.
 
 ## A second release for the tests
 
@@ -72,7 +75,7 @@ The party protocol names the release, so the copy really refuses the original. I
    - The chain's exchanges use the client protocol, and a party that has missed both a change and an activation needs them. So `ChainAnswer` and `RosterLink` freeze too, as do the frames of clients.
    - Add one snapshot per variant, with an exhaustive `match` so that a new variant fails the test, and a test that decodes each with an added field.
 2. **The first release that changes a stored format** must consult `get_written_version`. Today only the header of the log and of the state file follows it. Blob, result, chain and spool files have their own versions.
-3. **Tests on real processes** that are missing: a change of the parties during a trial, a restored backup of `data/` from before the activation, and the unit under systemd. The simulator has no releases, so it does not run the drain.
+3. **The unit has not run under systemd**, nor the image in a container, and nobody has upgraded a deployed cluster by the manual alone. The simulator and `chaos` have no releases.
 4. **`party check` reads only the headers** of the log and the state file. It should decode the records as a start does.
 5. **A job longer than 5 s is interrupted.** Waiting for a natural gap first would spare it, but parties see gaps at different times, and the early ones then pause jobs twice. It needs a signed start of the drain.
 6. `upgrade status` is not in the HTTP API or in Python, which have the releases only in the cluster's status.

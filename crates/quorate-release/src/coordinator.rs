@@ -351,10 +351,18 @@ impl Coordinator {
         let threshold = self.roster.get_parameters().threshold;
         let Some(decision) = &self.report.decision else {
             // These peers would have sent a certificate.
-            let release = self.report.running_release.clone();
-            let count = self.count_reachable_parties(|report| report.running_release == release);
-            if self.report.is_ready && count > threshold + 1 {
-                self.adopt_decision(Decision::new(release), None);
+            let is_running = |release: &&Release| {
+                let peers = self
+                    .peers
+                    .values()
+                    .filter(|peer| peer.is_reachable && peer.report.is_ready);
+                peers
+                    .filter(|peer| peer.report.running_release == **release)
+                    .count()
+                    > threshold
+            };
+            if let Some(release) = self.available.iter().find(is_running) {
+                self.adopt_decision(Decision::new(release.clone()), None);
             }
             return;
         };

@@ -193,6 +193,17 @@ fn the_last_bank_votes_although_it_has_not_heard_a_stopped_party() {
 }
 
 #[test]
+fn a_party_without_a_record_learns_the_release_with_which_the_cluster_began() {
+    let mut cluster = Cluster::new();
+    cluster.installed[3].insert(0, Release::new(0, 1, 0));
+    cluster.parties.pop();
+    let party = cluster.start_party(3, Release::new(0, 1, 0));
+    cluster.parties.push(party);
+    cluster.run_for_seconds(5);
+    assert_eq!(cluster.list_running_releases(), [FIRST; 4]);
+}
+
+#[test]
 fn an_incomplete_party_neither_drains_nor_votes_and_running_jobs_delay_a_vote_by_seconds() {
     let mut cluster = Cluster::new();
     (

@@ -32,8 +32,8 @@ pub(crate) enum UpgradeEvent {
 }
 
 struct Endpoints {
-    /// The roster in effect, and the number of live epochs.
-    state: (Roster, usize),
+    /// The roster in effect, and those of the live and the approved epochs.
+    state: (Roster, Vec<Roster>),
     dialer: Arc<ReleaseDialer>,
     _server: ReleaseServer,
 }
@@ -106,10 +106,10 @@ impl UpgradeDriver {
         (files, listener): (&MemberFiles, &Listener),
     ) -> Result<(), TransportError> {
         let chain = host.get_chain();
-        let state = (
-            chain.get_effective_roster(),
-            chain.iter_live_epochs().count(),
-        );
+        let epochs = chain
+            .iter_live_epochs()
+            .chain(chain.list_candidates().iter().cloned());
+        let state = (chain.get_effective_roster(), Vec::from_iter(epochs));
         if (self.endpoints.as_ref()).is_some_and(|endpoints| endpoints.state == state) {
             return Ok(());
         }
@@ -123,7 +123,7 @@ impl UpgradeDriver {
         let mut config = files.build_transport(roster, identity);
         let dialer = ReleaseDialer::new(config.clone(), roster, Some(listener))?.into();
         // The parties that a change adds or removes must follow a switch too.
-        for live_roster in chain.iter_live_epochs() {
+        for live_roster in &state.1 {
             for (id, member) in live_roster.iter_members() {
                 config
                     .member_keys

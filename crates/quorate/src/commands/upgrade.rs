@@ -44,11 +44,10 @@ impl UpgradeCommand {
     /// Runs the command.
     pub fn run_command(self) -> anyhow::Result<()> {
         let (Self::Status { connection, .. } | Self::Activate { connection, .. }) = &self;
-        connection.run_with_client(async |client, deadline| {
+        let roster_error = connection.run_with_client(async |client, deadline| {
             let deadline =
                 deadline.min(client.compute_deadline(ROSTER_TIMEOUT.min(connection.timeout / 2)));
-            drop(client.get_roster_status(deadline).await);
-            Ok(())
+            Ok(client.get_roster_status(deadline).await.err())
         })?;
         let setup = ClientSetup::load_files(&connection.config)?;
         let cluster = Cluster {
@@ -57,6 +56,11 @@ impl UpgradeCommand {
         };
         run_future(async {
             let status = cluster.fetch_status(None).await?;
+            if let Some(error @ ClientError::ConnectionRefused(_)) = roster_error
+                && (status.parties.iter()).all(|party| party.running_release.is_none())
+            {
+                return Err(error.into());
+            }
             match self {
                 Self::Status { json, .. } => {
                     print_result(&match json {
@@ -184,7 +188,10 @@ fn format_status(status: &UpgradeStatus) -> String {
     });
     let mut text = format_table(["party", "state", "running", "installed"], rows);
     let active_release = format_release(&status.active_release);
-    text += &format!("\nThe active release is {active_release}.\n");
+    text += &match status.active_release {
+        Some(_) => format!("\nThe active release is {active_release}.\n"),
+        None => "\nNo party that answers knows the active release.\n".to_owned(),
+    };
     if status.final_release != status.active_release {
         let release = format_release(&status.final_release);
         text += &format!("It is on trial, so keep the executable of {release}.\n");

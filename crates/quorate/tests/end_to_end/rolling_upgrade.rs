@@ -2,9 +2,11 @@
 
 use std::fs::{self, Permissions};
 use std::os::unix::fs::PermissionsExt;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
+use std::process::Command;
 
 use quorate::cluster::write_stamped_executable;
+use quorate_node::build_executable_path;
 use quorate_release::{Release, get_own_release};
 use serde_json::{Value, json};
 
@@ -23,7 +25,7 @@ fn write_release(cluster: &TestCluster, offset: u64) -> PathBuf {
     path
 }
 
-fn write_script(path: &std::path::Path, body: &str) {
+fn write_script(path: &Path, body: &str) {
     let _ = fs::remove_file(path);
     fs::write(path, format!("#!/bin/sh\n{body}\n")).unwrap();
     fs::set_permissions(path, Permissions::from_mode(0o755)).unwrap();
@@ -233,4 +235,52 @@ fn the_parties_return_from_a_release_that_crashes_everywhere() {
         .run_as(RISK_DESK, "upgrade activate --wait")
         .expect_success();
     wait_until_running(&cluster, 1..=4, &build_release(1));
+}
+
+#[test]
+#[ignore = "second tier"]
+fn a_party_joins_during_the_trial_and_another_restores_an_earlier_backup() {
+    let cluster = TestCluster::start_cluster("--parties 4");
+    let path = write_release(&cluster, 1);
+    let run_in_directory = |program: &Path, arguments: &str| {
+        let mut command = Command::new(program);
+        command.current_dir(cluster.get_working_directory());
+        assert!(
+            command
+                .args(arguments.split(' '))
+                .status()
+                .unwrap()
+                .success()
+        );
+    };
+    cluster.kill_banks([2]);
+    run_in_directory(Path::new("cp"), "-a cluster/bank-02/data backup");
+    cluster.start_banks([2]);
+    let job = cluster.create_generated_job("report", 300, "");
+    job.submit_all_inputs().verify_complete_result();
+    upgrade_banks(&cluster, 1..=4, 1);
+    wait_until_running(&cluster, 1..=4, &build_release(1));
+
+    cluster.wipe_party(to_party(2)).unwrap();
+    fs::rename(
+        cluster.get_working_directory().join("backup"),
+        cluster.get_data_directory(to_party(2)),
+    )
+    .unwrap();
+    cluster.start_banks([2]);
+    cluster.wait_until_recovered(2);
+    wait_until_running(&cluster, [2], &build_release(1));
+
+    // The new party has both releases and no record, so it starts with the first.
+    std::os::unix::fs::symlink(
+        get_executable(),
+        build_executable_path(&path, get_own_release()),
+    )
+    .unwrap();
+    run_in_directory(
+        &path,
+        "cluster change cluster --add-party bank-05 --threshold 2 --timeout 60s",
+    );
+    wait_until_running(&cluster, 1..=5, &build_release(1));
+    job.verify_complete_result();
 }

@@ -9,6 +9,7 @@ mod blob_retention;
 mod cluster;
 mod completeness;
 mod creation;
+mod draining;
 mod earlier_archive_entries;
 mod faulty_party;
 mod forgery;
