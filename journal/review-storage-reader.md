@@ -4,7 +4,7 @@ The review was model-labelled, by a reader who wrote none of that code. It looke
 
 ## Storage and the inventory
 
-Reading `storage/`, `content/`, `inventory.rs` and `directory/needs.rs` found no loss, and neither did these runs. Each ran once, and started with 4 parties.
+Reading `storage/`, `content/`, `inventory.rs` and `directory/needs.rs` found no loss, and neither did these runs. Each ran once, on a small cluster.
 
 | run | size | outcome |
 | --- | --- | --- |
@@ -14,7 +14,7 @@ Reading `storage/`, `content/`, `inventory.rs` and `directory/needs.rs` found no
 | The shortest delays of archiving and retention | 30 jobs, 2 changes | passed |
 | Dealt randomness with changes of the parties | 209 submissions, 36 of them late | passed |
 | Added, removed and rekeyed banks beside wipes | 3 additions, 5 amendments, 6 restatements | passed |
-| Data of 0.5.0, then an upgrade, a restore, a change and a wipe | carried and expired inputs with PRSS; 16 shapes of dealt jobs | All results were equal. The dealt run's final `audit verify` lacked its roster file, and so checked nothing. |
+| Data of 0.5.0, then an upgrade, a restore, a change and a wipe | carried and expired inputs with PRSS; 16 shapes of dealt jobs | All results were equal. The dealt run's final `audit verify` got a wrong path from its script, and so checked nothing. |
 | Full volumes during 24 submissions, then a kill of all parties | 10 saved, 14 with exit status 3 | All 8 jobs were right once there was space. |
 | Replaced, cancelled and archived inputs in a segment that an open job keeps, then rolling wipes by `--safe-to-stop` | 20 blobs per party | No file had their bytes afterwards. |
 
@@ -38,7 +38,7 @@ that were decided before its disk was damaged, until it has a snapshot or has he
 
 ## The reader
 
-60 files went through `input check` of 0.5.0 and of this release: 36 ordinary ones and 24 with another day or currency. 0.5.0 accepted all ordinary ones, and this release refused 21.
+60 files went through `input check` of 0.5.0 and of this release: 36 ordinary ones and 24 with another day or currency. 0.5.0 accepted all ordinary ones, and this release refused 22.
 
 | finding | fix |
 | --- | --- |
