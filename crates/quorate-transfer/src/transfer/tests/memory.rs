@@ -347,3 +347,34 @@ fn all_parties_grant_small_copies_in_one_order_and_large_ones_from_different_ban
     assert_eq!(list_first_banks(PART_BYTES as u64).len(), 1);
     assert!(list_first_banks(40 << 20).len() > PARTY_COUNT / 2);
 }
+
+#[test]
+fn the_inputs_of_many_banks_are_saved_in_the_order_of_their_jobs() {
+    const JOB_COUNT: u64 = 10;
+    const INPUT_COUNT: u64 = 33 * JOB_COUNT;
+    let mut network = Network::new(100);
+    (network.nodes.iter_mut()).for_each(|node| node.bandwidth_mbit = 100);
+    // Each bank announces its jobs in another order.
+    let get_job = |index: u64| (index + 3 * (index / JOB_COUNT)) % JOB_COUNT;
+    let uploads = (0..INPUT_COUNT).map(|index| {
+        let bank = 20 + index / JOB_COUNT;
+        let mut upload = build_upload(bank as u16, index);
+        upload.id.job = build_range(get_job(index)).id.job;
+        (index, (PartyId((bank % 11) as u8), upload))
+    });
+    // A party receives 102 MB, which takes 8.2 s.
+    run_clients(&mut network, uploads.collect(), Duration::from_secs(10));
+    let saved = network.list_saved_transfers();
+    assert_eq!(saved.len() as u64, INPUT_COUNT);
+    for job in 0..JOB_COUNT {
+        let last_position = saved
+            .iter()
+            .rposition(|&index| get_job(index) == job)
+            .unwrap();
+        // The first two announcements of each bank are granted before its others are known.
+        assert!(
+            last_position as u64 <= (job + 4) * 33,
+            "job {job} ends at input {last_position}"
+        );
+    }
+}
