@@ -64,4 +64,4 @@ Its uploads moved to another connection about eight times. In the first seconds,
 The sender hands a new forwarder's socket 1 MiB at once, and BBR's window of 200 to 400 segments exceeds the path and its queue of 125 kB.
 How many of the changes were due to the scenario's freezes is not known.
 
-`a_bank_at_10_mbit_sends_no_more_at_once_than_a_queue_of_100_ms_holds` counts that backlog, and is expected to fail. It does not model the drops.
+`a_bank_at_10_mbit_sends_no_more_at_once_than_a_queue_of_100_ms_holds` counts that backlog, and passes since [the scheduler](upload-scheduling.md). It does not model the drops.

@@ -53,6 +53,7 @@ and a relay learns of its slow uplink only after a whole upload.
 | the small fixes | 14.3, 25.4, 18.1 | |
 | a window of one round trip and 80 ms, clocked by the answers | 26.1, 25.6, 25.4 | 76.5 |
 | the receiver's clock, a long-term round trip, and pacing while answers are late | | 18.5, 23.0 |
+| and every range paced, without bursts | not measured | 84.3 at a load average of 150 to 190, which starved the process that forwards the packets |
 
 **The first version passed every test of the model, and was slower than 0.5.0.** A trace of each range showed why.
 
@@ -64,6 +65,11 @@ and a relay learns of its slow uplink only after a whole upload.
 The model in `quorate-transfer/src/transfer/tests` loses no packet and delays no answer, so it shows none of these.
 
 With the first version on the quiet machine, `hourly` took 5.4, 5.3 and 6.1 s against 6.1, 6.5 and 6.2 s, and one job 2.36, 2.25 and 2.32 s against 2.37, 2.21 and 2.27 s.
+
+At 1 Mbit/s on the shared host, one submission took 3.4 to 3.7 s on emulated links, 5.2 s with three equally slow neighbours, and 4.7 to 5.0 s over real TCP, against 5.5 to 9.5 s [before](bugs/slow-link-collapses-over-tcp.md).
+The simulator ran 200 seeds each with PRSS, dealt and coded inputs. Seeds 1000000028, with a small memory budget, and 10000000135, whose inputs were all saved, failed; neither was traced to an upload.
+
+**A saved input's copies first ended as soon as every reachable party had one.** A party that returned a second later then had to repair it, and one job of `tail.rs` took 3.17 times its time. They now wait 3 s.
 
 ## Tests that changed
 
@@ -78,6 +84,8 @@ With the first version on the quiet machine, `hourly` took 5.4, 5.3 and 6.1 s ag
 
 ## What remains
 
+- **Measure the paced slow link on a quiet machine.** Log each range and answer of the slow party, with its delay and the rate: every cause above showed there, and none in the model.
+- **A gateway orders only what is announced.** With all inputs announced, the model saves them job by job. A bank's processes take their few turns in the order of arrival, so every job waits for some bank's last turn.
 - **Repair has its own scheduler.** `GrantQueue` knows only ranks, sizes and sources. A fetch can enter it with its holder as the source and a deferred rank, and request the range that it is granted.
   `Link` can then replace the other estimators, starting with `ListPrefetch` and `LinkReservation`.
 - **Other traffic takes about 15% of a slow uplink**: votes, the bank's relayed proposals and their repetitions, heartbeats, and TCP's acknowledgements of what all other banks relay to that party.

@@ -24,3 +24,5 @@ are slow, the sender cannot tell this from the case that the fix is for. `a_bank
 **Why keeping the forwarder has a price.** Until a second party has measured its uplink, the sender sees the same messages whether only its forwarder is slow or all are. So it must leave in both cases, or wait in both for other parties' samples.
 Asking for those after the first verdict delays the escape from a slow forwarder by two round trips. Asking before it costs n-(2t+1) further samples in every slow submission.
 Either way, false verdicts would then keep a bank at a forwarder that is really slow, whereas now one costs half a second. Idle connections with BBR [pace at a low rate](tcp-after-datagrams.md), so they may be common. Neither variant was built.
+
+[The scheduler](../upload-scheduling.md) has since replaced the samples. A relay declines only if its queue would take 6 s, and that test passes.

@@ -1,6 +1,6 @@
 # Hundreds of simultaneous uploads take a party beyond its memory budget
 
-**This bug is reduced, and still open.**
+[Grants](../upload-scheduling.md) have since replaced the admission below, and its test passes.
 
 **Found by** a model measuring `burst --jobs 300 --parties 7`.
 
