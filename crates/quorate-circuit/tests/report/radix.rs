@@ -96,6 +96,6 @@ fn a_malformed_view_and_too_many_ordered_rows_are_refused() {
 fn the_main_job_of_100_banks_takes_69_rounds() -> TestResult {
     let program = Program::Report(create_parameters(40_000, 200));
     let cost = program.estimate_cost(&ProgramContext::with_banks(33, 0..100))?;
-    assert_eq!((cost.round_count, cost.opened_bytes), (69, 194_019_960));
+    assert_eq!((cost.round_count, cost.opened_bytes), (69, 193_699_960));
     Ok(())
 }

@@ -2,12 +2,13 @@
 
 use quorate_api::specification::compute_program_digest;
 use quorate_circuit::custom::{ArrayType, CustomProgram, Notation, Operation, ProgramList};
-use quorate_circuit::{CostEstimate, Program, ProgramContext, ProgramError};
+use quorate_circuit::{CostEstimate, Program, ProgramError};
 use quorate_files::format_decimal;
 use quorate_math::SharingParameters;
 use serde::Serialize;
 
 /// The cluster that the time is estimated for: 11 parties, 20 to 150 ms links and 1 Gbit/s.
+const USUAL_PARTY_COUNT: usize = 11;
 const HOP_SECONDS: f64 = 0.092;
 const BANDWIDTH_BYTES_PER_SECOND: f64 = 125e6;
 const SENT_BYTES_PER_OPENED_BYTE: f64 = 20.0 / 7.0;
@@ -73,19 +74,24 @@ pub struct ArraySummary {
     pub default: Option<String>,
 }
 
-/// Returns the stage count and the cost of a new job of `program`, with the smallest threshold that its
-/// banks allow.
+/// Returns the stage count and the cost of a new job of `program`, with one party per bank and the smallest threshold.
+/// If no such cluster can run it, they are those for [`USUAL_PARTY_COUNT`] parties.
 fn estimate_cost(program: &CustomProgram) -> Result<(usize, CostEstimate), ProgramError> {
     let bank_count = program.get_definition().banks.len();
-    let cluster = SharingParameters::with_default_threshold(bank_count).ok();
-    let program = (cluster.and_then(|_| program.to_filtered())).unwrap_or_else(|| program.clone());
-    let stage_count = program.count_stages(cluster.is_some_and(|cluster| cluster.is_dealt))?;
-    let program = Program::Custom(program);
-    let context = match cluster {
-        Some(cluster) => program.create_context(cluster, bank_count),
-        None => ProgramContext::with_banks(1, 0..bank_count),
+    let program = program.to_filtered().unwrap_or_else(|| program.clone());
+    let estimate_for = |party_count| {
+        let cluster = SharingParameters::with_default_threshold(party_count)
+            .map_err(|error| ProgramError::InvalidContext(error.to_string()))?;
+        let (stage_count, job) = (
+            program.count_stages(cluster.is_dealt)?,
+            Program::Custom(program.clone()),
+        );
+        Ok((
+            stage_count,
+            job.estimate_cost(&job.create_context(cluster, bank_count))?,
+        ))
     };
-    Ok((stage_count, program.estimate_cost(&context)?))
+    estimate_for(bank_count).or_else(|_: ProgramError| estimate_for(USUAL_PARTY_COUNT))
 }
 
 impl ProgramSummary {
@@ -183,4 +189,33 @@ fn estimate_seconds(cost: CostEstimate) -> f64 {
         SENT_BYTES_PER_OPENED_BYTE / BANDWIDTH_BYTES_PER_SECOND + COMPUTE_SECONDS_PER_OPENED_BYTE;
     (cost.round_count + FINAL_HOP_COUNT) as f64 * HOP_SECONDS
         + cost.opened_bytes as f64 * seconds_per_byte
+}
+
+#[cfg(test)]
+mod tests {
+    use quorate_circuit::custom::{Input, ProgramBuilder};
+
+    use super::*;
+
+    #[test]
+    fn a_program_of_many_banks_that_needs_prss_has_a_summary() -> Result<(), ProgramError> {
+        let mut builder = ProgramBuilder::new((0..20).map(|bank| format!("bank-{bank}")));
+        let column =
+            builder.declare_input(Input::new("x", [4096, 1], 0..=1).with_bank("bank-0"))?;
+        let row = builder.reshape_array(column, [4096])?;
+        let flags = [
+            builder.test_less(column, row)?,
+            builder.test_equal(column, row)?,
+        ];
+        let flags = builder.add_arrays(flags[0], flags[1])?;
+        let counts = builder.sum_axes(flags, &[0])?;
+        builder.declare_output("counts", counts, ["risk-desk"])?;
+        let program = builder.build_program()?;
+        assert!(program.count_stages(true).is_err());
+        assert_eq!(
+            ProgramSummary::new(&program)?.stage_count,
+            program.get_stage_count()
+        );
+        Ok(())
+    }
 }
