@@ -36,7 +36,9 @@ fn load_input(
     change_share: impl Fn(usize, &mut [u8]),
 ) -> PartySet {
     let random = &mut ChaCha8Rng::seed_from_u64(1);
-    let parameters = SharingParameters::new(PARTY_COUNT, THRESHOLD).unwrap();
+    let parameters = SharingParameters::new(PARTY_COUNT, THRESHOLD)
+        .and_then(SharingParameters::with_dealt_randomness)
+        .unwrap();
     let (roster, identities) = Roster::generate_local(parameters, random);
     let layout = [InputPart {
         kind,
