@@ -31,7 +31,7 @@ const MIN_LIMITED_ROW_COUNT: usize = 40_000;
 const MAX_PRSS_STAGE_BYTES: usize = 600 << 20;
 const MAX_DEALT_STAGE_BYTES: usize = 250 << 20;
 /// The longest lists that a party filters at once within the default memory budget.
-const MAX_UNCHUNKED_PRSS_ROW_COUNT: usize = 600_000;
+const MAX_UNCHUNKED_PRSS_ROW_COUNT: usize = 1 << 20;
 const MAX_UNCHUNKED_DEALT_ROW_COUNT: usize = 200_000;
 /// A filter is the cheapest up to this many result rows, and in chunks. No stage is built to count its cost then.
 const MAX_UNCOUNTED_TOP_COUNT: usize = 1024;

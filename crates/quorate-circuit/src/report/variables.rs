@@ -38,6 +38,8 @@ pub(super) enum VariableArray {
     CounterMasks,
     /// Filter first: the one-hot ordinals of the survivors within their groups.
     Ordinals,
+    /// Chunked filter: the planes `[bit][summand]` of two integers that add up to the totals.
+    SummandBits,
 }
 
 impl VariableArray {

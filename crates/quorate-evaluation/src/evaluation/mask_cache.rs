@@ -10,6 +10,10 @@ use quorate_types::ids::PlanDigest;
 
 use super::label::Label;
 
+/// A preparation caches no more than this. The default memory budget would not admit its masks otherwise,
+/// and they would more than double the memory of its stage.
+const MAX_PREPARED_BYTES: usize = 40 << 20;
+
 /// Everything that determines the shares of a mask, so that an entry is never stale.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct MaskKey {
@@ -52,6 +56,14 @@ impl MaskCache {
         state.size_bytes += mask.len();
         if let Some(previous) = state.masks.insert(key, mask) {
             state.size_bytes -= previous.len();
+        }
+    }
+
+    /// Like [`Self::insert_mask`], but drops `mask` if the cache would exceed [`MAX_PREPARED_BYTES`].
+    pub(crate) fn insert_prepared_mask(&self, key: MaskKey, mask: Buffer) {
+        let size_bytes = self.0.lock().size_bytes + mask.len();
+        if size_bytes <= MAX_PREPARED_BYTES {
+            self.insert_mask(key, mask);
         }
     }
 
@@ -106,6 +118,16 @@ mod tests {
             preparation: PlanDigest(Digest([0; 32])),
             cache: cache.take_prepared_masks(),
         }
+    }
+
+    #[test]
+    fn a_preparation_caches_only_the_masks_that_fit_its_limit() {
+        let cache = MaskCache::default();
+        for (index, size_bytes) in [(0, MAX_PREPARED_BYTES - 10), (1, 11), (2, 10)] {
+            cache.insert_prepared_mask(create_key(index), Buffer::new(size_bytes));
+        }
+        let are_cached = [0, 1, 2].map(|index| cache.take_mask(create_key(index)).is_some());
+        assert_eq!(are_cached, [true, false, true]);
     }
 
     #[test]

@@ -218,7 +218,7 @@ impl JobRandomness {
     }
 
     /// Passes the shares of an opening's `mask`, in the form of [`Self::is_compact`], to `visit`. They
-    /// are in the cache afterwards if and only if `is_kept`.
+    /// are in the cache afterwards only if `is_kept`.
     pub(super) fn visit_mask(&self, mask: MaskKey, is_kept: bool, visit: impl FnOnce(&[u8])) {
         let take_prepared = || self.prepared_masks.get()?.cache.take_mask(mask);
         let cached = self.mask_cache.take_mask(mask).or_else(take_prepared);
@@ -231,8 +231,10 @@ impl JobRandomness {
             shares
         });
         visit(&shares);
-        if is_kept && self.properties.caches_masks {
-            self.mask_cache.insert_mask(mask, shares);
+        match is_kept && self.properties.caches_masks {
+            true if self.is_preparation() => self.mask_cache.insert_prepared_mask(mask, shares),
+            true => self.mask_cache.insert_mask(mask, shares),
+            false => {}
         }
     }
 

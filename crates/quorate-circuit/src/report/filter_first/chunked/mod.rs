@@ -1,7 +1,7 @@
 //! Reduces a long list to few candidates, chunk by chunk. `docs/chunked-filter.md` describes the algorithm.
 //!
 //! Each chunk has its own mask, sample and pivot, and keeps at least its own top rows. The chunks pass through
-//! the four [`ChunkStep`]s as a pipeline, so a stage has four chunks at most, whatever the list's length.
+//! the [`ChunkStep`]s as a pipeline, so a stage has one chunk per step at most, whatever the list's length.
 
 mod shape;
 
@@ -23,8 +23,8 @@ use crate::report::keys::{KeyTable, pack_key_range};
 use crate::report::layout::Layout;
 use crate::report::selection::order_draws;
 use crate::report::totals::Totals;
-use crate::report::variables::{MASKED_SUM, SURVIVOR_KEYS};
-use crate::stage::{NodeId, PRIME_BIT_COUNT, Stage};
+use crate::report::variables::{MASKED_SUM, SURVIVOR_KEYS, VariableArray};
+use crate::stage::{NodeId, PRIME_BIT_COUNT, Stage, VariableId};
 use crate::{Builder, ProgramContext, ProgramError};
 
 /// A stage of the prime field publishes the totals of this many chunks.
@@ -33,6 +33,8 @@ const PUBLISHED_CHUNK_COUNT: usize = 4;
 /// What a binary stage does with one chunk.
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum ChunkStep {
+    /// Reduces the masks and the published totals to two summands. With PRSS, [`Self::Convert`] does that too.
+    Extract,
     /// Converts the totals to bits, and draws the sample.
     Convert,
     OrderSample,
@@ -40,7 +42,9 @@ enum ChunkStep {
     CompactKeys,
 }
 
-const STEPS: [ChunkStep; 4] = [
+/// The steps with dealt randomness, whose many dealers would make the conversion twice as long as any other step.
+const STEPS: [ChunkStep; 5] = [
+    ChunkStep::Extract,
     ChunkStep::Convert,
     ChunkStep::OrderSample,
     ChunkStep::CountSurvivors,
@@ -60,7 +64,7 @@ enum PipelineStage {
 }
 
 /// The public outputs of the finished steps of one chunk, each with the index of its stage.
-type ChunkOutputs<'a> = Vec<(usize, &'a [u8])>;
+type ChunkOutputs<'a> = [Option<(usize, &'a [u8])>; STEPS.len()];
 
 /// Returns the extraction of the masks. With dealt randomness, a party holds a byte per bit of each bundle.
 fn get_extraction(threshold: usize, is_dealt: bool) -> Extraction {
@@ -109,8 +113,12 @@ impl ChunkShape {
         count_bits(self.row_count as u128) + PRIME_BIT_COUNT
     }
 
+    fn get_steps(&self) -> &'static [ChunkStep] {
+        &STEPS[usize::from(!self.is_dealt)..]
+    }
+
     fn iter_stages(&self) -> impl Iterator<Item = PipelineStage> {
-        (0..self.chunk_count + STEPS.len() - 1).flat_map(|cycle| {
+        (0..self.chunk_count + self.get_steps().len() - 1).flat_map(|cycle| {
             let is_publishing = cycle < self.chunk_count && cycle % PUBLISHED_CHUNK_COUNT == 0;
             (is_publishing.then_some(PipelineStage::Publish { cycle }))
                 .into_iter()
@@ -120,7 +128,16 @@ impl ChunkShape {
 
     /// Yields the chunks of `cycle` with their steps, in the order of their outputs.
     fn iter_steps(&self, cycle: usize) -> impl Iterator<Item = (usize, ChunkStep)> {
-        ((0..=cycle).rev().zip(STEPS)).filter(|&(chunk, _)| chunk < self.chunk_count)
+        let steps = self.get_steps().iter().copied();
+        ((0..=cycle).rev().zip(steps)).filter(|&(chunk, _)| chunk < self.chunk_count)
+    }
+
+    /// Keeps the keys of the chunks that have ended before `cycle`.
+    fn retain_survivors(&self, builder: &mut Builder, cycle: usize) {
+        for chunk in 0..(cycle + 1).saturating_sub(self.get_steps().len()) {
+            select_chunk(builder, chunk);
+            builder.retain_variable(SURVIVOR_KEYS);
+        }
     }
 
     /// Returns the chunks from `cycle` on whose totals are published before that cycle's binary stage.
@@ -171,7 +188,7 @@ impl ChunkPipeline<'_> {
             select_chunk(&mut builder, chunk);
             self.retain_operands(&mut builder, chunk, step);
         }
-        retain_survivors(&mut builder, cycle);
+        shape.retain_survivors(&mut builder, cycle);
         builder.compile_stage()
     }
 
@@ -179,7 +196,11 @@ impl ChunkPipeline<'_> {
     fn retain_operands(&self, builder: &mut Builder, chunk: usize, step: ChunkStep) {
         let filter = &self.shape.filter;
         match step {
-            ChunkStep::Convert => return,
+            ChunkStep::Convert if self.shape.is_dealt => {
+                let variables = (0..PRIME_BIT_COUNT).flat_map(get_summand_variables);
+                return variables.for_each(|variable| builder.retain_variable(variable));
+            }
+            ChunkStep::Extract | ChunkStep::Convert => return,
             ChunkStep::OrderSample => filter.sample.retain_candidates(builder),
             ChunkStep::CountSurvivors => filter.sample.retain_draws(builder),
             ChunkStep::CompactKeys => filter.compaction.retain_ordinals(builder),
@@ -201,8 +222,18 @@ impl ChunkPipeline<'_> {
             let (planes, chunk_outputs) = (self.get_planes(chunk), &outputs[chunk]);
             select_chunk(builder, chunk);
             match step {
-                ChunkStep::Convert => {
+                ChunkStep::Extract => {
                     let columns = self.get_conversion(chunk).add_published_totals(builder);
+                    for (bit, column) in columns.into_iter().enumerate() {
+                        assert_eq!(column.len(), 2, "plane count of column {bit}");
+                        for (variable, plane) in get_summand_variables(bit).into_iter().zip(column)
+                        {
+                            builder.store_variable(variable, plane);
+                        }
+                    }
+                }
+                ChunkStep::Convert => {
+                    let columns = self.read_summands(builder, chunk);
                     let totals = sum_columns_modulo_prime(
                         builder,
                         columns,
@@ -237,8 +268,20 @@ impl ChunkPipeline<'_> {
             select_chunk(builder, chunk);
             builder.retain_variable(MASKED_SUM);
         }
-        retain_survivors(builder, cycle);
+        shape.retain_survivors(builder, cycle);
         Ok(stage_builder.compile_stage())
+    }
+
+    /// Returns two planes per power of two, which add up to the totals of `chunk` modulo the prime.
+    fn read_summands(&self, builder: &mut Builder, chunk: usize) -> Vec<Vec<NodeId>> {
+        if !self.shape.is_dealt {
+            return self.get_conversion(chunk).add_published_totals(builder);
+        }
+        let row_count = self.shape.count_rows(chunk);
+        Vec::from_iter((0..PRIME_BIT_COUNT).map(|bit| {
+            let variables = get_summand_variables(bit);
+            (variables.map(|variable| builder.read_bits(variable, row_count))).to_vec()
+        }))
     }
 
     /// Returns the keys `[survivor][byte]` of `chunk`, which have the rows' indices in the whole list.
@@ -280,7 +323,7 @@ impl ChunkPipeline<'_> {
         let keys = builder.concatenate_values(&parts);
         let survivor_count = builder.get_length(keys) / key_size_bytes;
         let is_counted =
-            |outputs: &ChunkOutputs| outputs.len() > ChunkStep::CountSurvivors as usize;
+            |outputs: &ChunkOutputs| outputs[ChunkStep::CountSurvivors as usize].is_some();
         if survivor_count > candidate_count && outputs.iter().all(is_counted) {
             return Err(ProgramError::UnusableSample { survivor_count });
         }
@@ -305,7 +348,10 @@ impl ChunkPipeline<'_> {
         &self,
         revealed: &'b [Bytes],
     ) -> Result<Vec<ChunkOutputs<'b>>, ProgramError> {
-        let (filter, mut outputs) = (self.shape.filter, vec![Vec::new(); self.shape.chunk_count]);
+        let (filter, mut outputs) = (
+            self.shape.filter,
+            vec![ChunkOutputs::default(); self.shape.chunk_count],
+        );
         for (stage_index, (stage, output)) in self.shape.iter_stages().zip(revealed).enumerate() {
             let PipelineStage::Filter { cycle } = stage else {
                 continue;
@@ -316,11 +362,11 @@ impl ChunkPipeline<'_> {
                     ChunkStep::Convert => filter.compaction.counter.get_products_size_bytes(),
                     ChunkStep::OrderSample => filter.sample.get_order_size_bytes(),
                     ChunkStep::CountSurvivors => filter.compaction.counter.get_counts_size_bytes(),
-                    ChunkStep::CompactKeys => 0,
+                    ChunkStep::Extract | ChunkStep::CompactKeys => 0,
                 };
                 let part = (output.split_off(..size_bytes))
                     .ok_or(ProgramError::InconsistentReveal { stage_index })?;
-                outputs[chunk].push((stage_index, part));
+                outputs[chunk][step as usize] = Some((stage_index, part));
             }
         }
         Ok(outputs)
@@ -389,12 +435,9 @@ fn select_chunk(builder: &mut Builder, chunk: usize) {
     builder.set_variable_scope(1 + chunk);
 }
 
-/// Keeps the keys of the chunks that have ended before `cycle`.
-fn retain_survivors(builder: &mut Builder, cycle: usize) {
-    for chunk in 0..(cycle + 1).saturating_sub(STEPS.len()) {
-        select_chunk(builder, chunk);
-        builder.retain_variable(SURVIVOR_KEYS);
-    }
+/// Returns the variables of the two summands' planes with the weight `2^bit`.
+fn get_summand_variables(bit: usize) -> [VariableId; 2] {
+    [0, 1].map(|summand| VariableArray::SummandBits.get_id(2 * bit + summand))
 }
 
 /// Returns the parsed output of `step`, or `None` if that step has not ended.
@@ -403,10 +446,10 @@ fn parse_output<T>(
     step: ChunkStep,
     parse: impl FnOnce(&[u8]) -> Option<T>,
 ) -> Result<Option<T>, ProgramError> {
-    let parse_part = |&(stage_index, output)| {
+    let parse_part = |(stage_index, output)| {
         parse(output).ok_or(ProgramError::InconsistentReveal { stage_index })
     };
-    outputs.get(step as usize).map(parse_part).transpose()
+    outputs[step as usize].map(parse_part).transpose()
 }
 
 #[cfg(test)]

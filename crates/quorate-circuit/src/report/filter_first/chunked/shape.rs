@@ -11,8 +11,8 @@ const MAX_PRSS_ROW_COUNT: usize = 1 << 19;
 /// The same with dealt randomness, where a party also holds the segments of two stages.
 const MAX_DEALT_ROW_COUNT: usize = 1 << 16;
 
-/// A stage has four chunks, so fewer would not shrink the checkpoints.
-const MIN_CHUNK_COUNT: usize = 5;
+/// A list that fits one chunk takes this algorithm only if its specification names it. It then fills the pipeline.
+const SHORT_LIST_CHUNK_COUNT: usize = 5;
 
 /// The limit of the probability that any chunk has too few survivors, and of that of too many.
 const RETRY_PROBABILITY: f64 = 3e-7;
@@ -27,6 +27,7 @@ const CANDIDATE_COST: usize = 6 * COMPARISON_COST;
 pub(crate) struct ChunkShape {
     pub(super) row_count: usize,
     pub(super) chunk_count: usize,
+    pub(super) is_dealt: bool,
     pub(super) filter: Filter,
     /// The most survivors of one chunk.
     pub(super) capacity: usize,
@@ -46,7 +47,10 @@ impl ChunkShape {
             true => MAX_DEALT_ROW_COUNT,
             false => MAX_PRSS_ROW_COUNT,
         };
-        let chunk_count = row_count.div_ceil(max_row_count).max(MIN_CHUNK_COUNT);
+        let chunk_count = match row_count.div_ceil(max_row_count) {
+            ..=1 => SHORT_LIST_CHUNK_COUNT,
+            chunk_count => chunk_count,
+        };
         let bounds = SAMPLE_SIZES
             .map(|draw_count| Bounds::new(row_count, chunk_count, top_count, draw_count));
         let bounds = (bounds.into_iter().flatten()).min_by_key(|bounds| {
@@ -60,6 +64,7 @@ impl ChunkShape {
         Some(Self {
             row_count,
             chunk_count,
+            is_dealt,
             filter: bounds.filter,
             capacity: bounds.capacity,
             selection: Shape::new(bounds.candidate_count, top_count, is_sorted)?,
