@@ -32,6 +32,8 @@ const MAX_PRSS_STAGE_BYTES: usize = 600 << 20;
 const MAX_DEALT_STAGE_BYTES: usize = 250 << 20;
 /// The longest lists that a party filters at once within the default memory budget.
 const MAX_UNCHUNKED_PRSS_ROW_COUNT: usize = 1 << 20;
+/// With a threshold above 3, the further dealers add up to half to the memory of the preparation.
+const MAX_UNCHUNKED_HIGH_THRESHOLD_ROW_COUNT: usize = 600_000;
 const MAX_UNCHUNKED_DEALT_ROW_COUNT: usize = 200_000;
 /// A filter is the cheapest up to this many result rows, and in chunks. No stage is built to count its cost then.
 const MAX_UNCOUNTED_TOP_COUNT: usize = 1024;
@@ -120,6 +122,7 @@ impl ReportParameters {
     fn needs_chunks(&self, cluster: SharingParameters) -> bool {
         let max_row_count = match cluster.is_dealt {
             true => MAX_UNCHUNKED_DEALT_ROW_COUNT,
+            false if cluster.threshold > 3 => MAX_UNCHUNKED_HIGH_THRESHOLD_ROW_COUNT,
             false => MAX_UNCHUNKED_PRSS_ROW_COUNT,
         };
         self.counterparty_count > max_row_count
@@ -236,6 +239,20 @@ mod tests {
                 (TopKAlgorithm::FilterFirst, None),
                 "{party_count} parties"
             );
+        }
+    }
+
+    #[test]
+    fn prss_prepares_a_list_as_long_as_its_threshold_allows() {
+        use TopKAlgorithm::{ChunkedFilter, FilterFirst};
+        for (party_count, row_count, expected) in [
+            (11, 1 << 20, FilterFirst),
+            (11, (1 << 20) + 1, ChunkedFilter),
+            (13, 600_000, FilterFirst),
+            (13, 600_001, ChunkedFilter),
+        ] {
+            let (algorithm, _) = select_for(party_count, ReportParameters::new(row_count, 200));
+            assert_eq!(algorithm, expected, "{row_count} rows");
         }
     }
 

@@ -73,6 +73,25 @@ fn many_candidates_pass_through_a_second_filter() -> TestResult {
 }
 
 #[test]
+fn a_list_of_two_chunks_does_not_fill_the_pipeline_and_equals_a_sort() -> TestResult {
+    let job = create_job(create_parameters(65_537, 20), draw_heavy_tail, 1)?;
+    let layout = (job.get_program()).get_dealer_layout(job.context.threshold, true);
+    assert_eq!(layout.len(), 2 * 2);
+    job.verify_result()?;
+    Ok(())
+}
+
+#[test]
+fn the_conversion_of_dealt_chunks_takes_stages_of_six_rounds_at_16_parties() -> TestResult {
+    let cluster = SharingParameters::with_default_threshold(16)?;
+    let program = Program::Report(create_parameters(300_000, 200));
+    let stages = program.predict_stages(&program.create_context(cluster, 16), &[]);
+    let stages = stages.ok_or("no prediction")?;
+    assert_eq!(stages.iter().map(Stage::get_round_count).max(), Some(6));
+    Ok(())
+}
+
+#[test]
 fn rounding_ranks_groups_limits_and_inputs_of_another_list_equal_a_sort() -> TestResult {
     let rounded = ReportParameters {
         rounding_unit_hundredths: 1000,
