@@ -38,7 +38,7 @@ Each figure is from a development build on a busy host, with 11 parties and emul
 | A waiting process read the roster, to learn its number of turns. | 30 ms and about 20 MB each at 1,500 banks, on hosts with 1,875 processes | A process with a turn writes that number to the cache. | no roster until its turn |
 | One of 600 banks submits 30 inputs to an idle cluster. Release 0.5.0 takes 1.4 to 4.3 s. | 10.0 to 15.4 s, and 5.8 to 11.0 s with a manifest | An input that is saved within 4 s adds two turns, and a slower one removes one. | 4.1 to 6.2 s, and 2.6 to 5.0 s |
 | Every 15 s of waiting added a turn, also in a queue that moved. | by count, 10 processes per bank after 90 s | Only the time in which the queue stands still counts. | 4 |
-| A submission with four of the parties frozen, its own among them. Release 0.5.0 takes 1.5 to 2.3 s. | 1.5 to 3.3 s | A search after a failure starts with two handshakes. | 1.4 to 3.2 s: no measurable gain in eight runs |
+| A submission with four of the parties frozen, its own among them. Release 0.5.0 takes 1.5 to 2.3 s. | 1.5 to 3.3 s | A search after a failure starts with two handshakes. | 1.4 to 3.2 s: no measurable gain in eight submissions |
 
 With every link at 25 Mbit/s, 119 banks saved two inputs of 20,000 rows in 19.3 s, and in 22.4 s if none had the list. The links need 12.6 s, and about 3 s more for the lists.
 
@@ -46,6 +46,17 @@ With every link at 25 Mbit/s, 119 banks saved two inputs of 20,000 rows in 19.3 
 
 A gateway sends a copy to each party, so on average its uplink carries as much as its downlink, and any imbalance is the limit. With the nearest party, that is the party that most banks are near.
 Above 32 banks, the concurrent submissions of a bank without a party therefore start at different parties. A lone one keeps the nearest. This is by count: emulated links have no sites.
+
+## Manifests
+
+One bank with a party saves 30 inputs, in seconds over four runs, or two for Python. A manifest gains little for such a bank: it saves the processes, rosters and connections of many banks.
+
+| rows | 30 processes | `--manifest` | `PUT /v1/inputs` | Python |
+| --- | --- | --- | --- | --- |
+| 100 | 0.5 to 0.9 | 0.4 to 0.5 | 0.7 to 0.8 | 0.5 to 0.8 |
+| 40,000 | 1.5 to 1.7, and 8.1 at a load average of 140 | 1.3 to 2.1 | 2.2 to 2.6 | 1.9 to 2.3 |
+
+The slow run probably had the six turns of a saturated host. Whether that rule is still needed was not measured.
 
 ## Still open
 

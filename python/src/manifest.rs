@@ -2,6 +2,7 @@
 
 use std::path::PathBuf;
 
+use futures_util::stream::{self, StreamExt};
 use pyo3::exceptions::PyBaseException;
 use pyo3::prelude::*;
 use quorate_client::{
@@ -12,6 +13,9 @@ use quorate_types::time::Timestamp;
 
 use crate::error::{convert_client_error, encode_json};
 use crate::runtime::run_blocking;
+
+/// Bounds the memory of parsing, which can be several times that of a file.
+const MAX_PARSING_COUNT: usize = 8;
 
 /// The job, the file, and either the JSON of the saved input or the exception.
 pub(crate) type EncodedOutcome = (String, PathBuf, Option<String>, Option<Py<PyBaseException>>);
@@ -46,20 +50,29 @@ pub(crate) async fn submit_manifest(
         manifest.refuse_receipt_paths(&path).map(|()| manifest)
     });
     let manifest = (client.run_local_step("reading a file", deadline, read_manifest)).await??;
-    let (mut outcomes, mut inputs) = (Vec::new(), Vec::new());
+    let mut outcomes = Vec::from_iter(manifest.entries.iter().map(|entry| InputOutcome {
+        job: entry.job.to_string(),
+        file: entry.file.clone(),
+        has_proof: entry.settings.with_proof,
+        outcome: None,
+    }));
     // The time between two requests would show the number of a file's rows, so all are parsed first.
-    for (index, entry) in manifest.entries.into_iter().enumerate() {
-        let mut outcome = InputOutcome {
-            job: entry.job.to_string(),
-            file: entry.file.clone(),
-            has_proof: entry.settings.with_proof,
-            outcome: None,
-        };
-        match load_entry(&client, entry, deadline).await {
+    let loads = Vec::from_iter(
+        manifest
+            .entries
+            .into_iter()
+            .map(|entry| load_entry(&client, entry, deadline)),
+    );
+    let loaded: Vec<_> = stream::iter(loads)
+        .buffered(MAX_PARSING_COUNT)
+        .collect()
+        .await;
+    let mut inputs = Vec::new();
+    for (index, input) in loaded.into_iter().enumerate() {
+        match input {
             Ok(input) => inputs.push((index, input)),
-            Err(error) => outcome.outcome = Some(Err(error)),
+            Err(error) => outcomes[index].outcome = Some(Err(error)),
         }
-        outcomes.push(outcome);
     }
     let submissions = client.submit_files(inputs, &queue, deadline, |index, saved| {
         let entry = saved.and_then(|saved| saved.build_entry(&client, outcomes[index].has_proof));
