@@ -310,3 +310,29 @@ fn open_job_seeds_only_the_responsive_parties() -> TestResult {
     );
     Ok(())
 }
+
+#[test]
+fn series_deals_its_next_occurrence_before_that_opens() -> TestResult {
+    let mut simulation = start_cluster(build_config(Mode::Dealt), 9)?;
+    let shape = ReportShape {
+        counterparty_count: 64,
+        top_count: 10,
+    };
+    simulation.start_job(JobScript::new(
+        "series@1",
+        shape,
+        BankSet::with_all(PARTY_COUNT).iter(),
+    ));
+    simulation.run_until("the occurrence ends", PREPARATION_TIME, |simulation| {
+        simulation.count_results() > 0
+    })?;
+
+    simulation.run_for(Duration::from_secs(10));
+    let statistics = get_statistics(&simulation, 0);
+    assert!(
+        statistics.randomness_stock_bytes > 0 && statistics.spool_bytes > 0,
+        "{statistics:?}"
+    );
+
+    Ok(())
+}
