@@ -24,7 +24,23 @@ One conflicting endorsement discarded the randomness of all jobs. And 1,000 open
 
 ## Measurements
 
-One loaded host of 32 cores, development builds, emulated links of 20 to 150 ms, and 40,000 rows unless stated. Times there are noise, so these are counts per party and job. All are single runs.
+**The spool alone**, against the same commit (4fa750e3) with `engine.spool_budget_bytes=0`. These are single runs of `quorate-bench` on one idle machine of 32 cores, whose CPU is the limit.
+MB and CPU seconds are per party and job.
+
+| run | MB in the wait | MB in all | CPU s in the wait | CPU s in all | median submission, s | median; longest wait, s |
+| --- | --- | --- | --- | --- | --- | --- |
+| `hourly --jobs 150 --manifest --lead-time 30s`, without | 18.2 | 22.7 | 0.56 | 0.66 | 6.2 | 26.1; 39.3 |
+| with | 9.0 | 18.7 | 0.47 | 0.77 | 11.6 | 28.7; 35.4 |
+| `hourly --parties 31 --manifest --lead-time 35s`, without | 79.4 | 107 | 1.23 | 1.65 | 7.8 | 31.9; 43.9 |
+| with | 30.7 | 89.9 | 0.95 | 1.85 | 18.9 | 38.0; 43.8 |
+
+In `resume`, the slowest job took 7.8 s with the spool and 10.2 s without.
+
+So the bytes in the wait fall by half or more, but **on one machine the median wait rises**, and the total CPU time by 12 to 16%. The submissions take twice as long. Two causes are likely, and were not separated:
+prepared jobs compute at once and take the submissions' cores, and the kernel writes up to 70 GB of spool files back to the shared disk about 30 s after they were written, while the inputs sync.
+A `sync_data` after each file would test the second. It is not in the code, because it could slow the submissions to jobs without lead time, and that was not measured.
+
+**Further counts** are from one loaded host, development builds, emulated links of 20 to 150 ms, and 40,000 rows unless stated. They are single runs, per party and job.
 
 | case | before | after |
 | --- | --- | --- |
@@ -56,4 +72,5 @@ The last row includes an index of the directory's timers, and precedes the remov
 - **A read of the spool has no timeout.** A party whose spool volume hangs counts as one of the slow parties.
 - **At 100 parties** the protocol's handlers take 0.43 CPU s per party and job in the simulator, with 256 rows and 100 banks. Almost half is the registers: 20,000 votes per job, each with
   five lookups of its key in `Registers`. One lookup per vote, and counts per value in `Instance`, are the next step. Plans, votes and progress are 70 broadcasts per job.
+- **The simulator** passed 600 new dealt seeds. Of about 1,100 with PRSS, three (50707, 51029 and 51127) ended late, each only under its small memory budget, which is a known issue.
 - **A party with a small budget still paces a bare quorum.** The spool does not change that, because stages, not preparations, fill its memory.
