@@ -64,9 +64,11 @@ What would help is a reciprocal of the few divisors, computed while the dividend
 and a quarter of a party's CPU time is PRSS keystream. Independent chunks would have to run concurrently.
 
 Two later changes, by count. A quantile of quotients reads the bits that the division has converted back, which saves 9 rounds. The test for an overflow of a limited quotient runs beside the division, which saves about 3.
+With both, single runs under load took 10.5 s for `herfindahl_index` and 10.2 s for `capital_ratios`.
 
 **Expected shortfall** over 40,000 counterparties and 250 scenarios has 10 million losses. It opens 2.5 GB in 652 rounds and a party sends 7.7 GB, so its limit at 1 Gbit/s is 62 s.
 On a machine under heavy load it took 382 s and 143 CPU s, and a party peaked at 1,260 MB. The random bits for the way back were 96 MB of every checkpoint, so over 4 million of them are now sampled after the selection.
+That run took 205 s and 125 CPU s under a lighter load, and the whole process peaked at 1,038 MiB.
 The banks supply sensitivities, and the scenarios are public. A bank's own matrix of 10 million losses is still refused: a stage holds all inputs that it adds up, which would be 880 MB.
 
 ## What stays in the prime field

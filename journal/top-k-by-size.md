@@ -96,5 +96,14 @@ several segments of 100 bytes per comparison. Fewer pivots per stage also need f
 | 2,000,000 | 11; 16 | 54; 64 | 35; 46 | 240; 348 |
 | 1,000,000 with PRSS; 400,000 with dealt randomness | 11; 16 | 43; 41 | 35; 50 | 120; 86 |
 
+**Measured** for all totals with rounding, in single runs on a busy machine, per party:
+
+| parties | rows | CPU s before | after | peak MB before | after |
+| --- | --- | --- | --- | --- | --- |
+| 11 | 40,000; 60,000; 66,000 | 15.6; 27; 3.6 | 3.1; 3.8; 3.5 | up to 1,180 | up to 355 |
+| 16 | 40,000 | | 5.6 | 1,522 | 808 |
+
+The 60,000 rows take a network of three stages and the 66,000 one of five, which has fewer multiplications and more rounds.
+
 **Not built.** A sort still has all rows in its first stage and in its rounding stage, at 1.2 kB per row with PRSS and 2 kB with dealt randomness. So it exceeds the default budget from about
 600,000 and 200,000 rows. It needs the shuffle, the comparisons and the rounding in chunks. A client cannot refuse such a job, because it does not know the parties' budgets.
