@@ -4,7 +4,9 @@ use std::cell::Cell;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
+use futures_util::StreamExt;
 use futures_util::future::try_join_all;
+use futures_util::stream::FuturesUnordered;
 use quorate::cluster::{DEFAULT_START_TIMEOUT, LocalCluster, write_stamped_executable};
 use quorate_client::{ClientSetup, UpgradeStatus};
 use quorate_release::{Release, get_own_release};
@@ -15,6 +17,7 @@ use crate::measurement::{Measurement, Summary, find_maximum};
 use crate::options::Options;
 use crate::roster_change::{
     DEFAULT_SERIES_COUNT, PERIOD, SUBMISSION_SPREAD, create_series, run_occurrence,
+    wait_for_opening,
 };
 use crate::testbed::{Testbed, copy_logs, find_executable};
 use crate::workload::ReportWorkload;
@@ -50,10 +53,8 @@ async fn measure_upgrade(options: &Options, testbed: &Testbed) -> anyhow::Result
     )
     .await?;
     let run_job = async |index: usize, occurrence| {
-        let job = (series[index].with_occurrence(occurrence)).context("the job is no series")?;
-        let start_time = job.instance.get_opening_time()
-            + SUBMISSION_SPREAD * index as u32 / series.len() as u32;
-        tokio::time::sleep(start_time - testbed.desk.get_wall_time()).await;
+        let delay = SUBMISSION_SPREAD * index as u32 / series.len() as u32;
+        let job = wait_for_opening(testbed, &series[index], occurrence, delay).await?;
         run_occurrence(testbed, workload, &job, (bank_count, None), &banks).await
     };
     let run_jobs = async |occurrence| {
@@ -70,12 +71,25 @@ async fn measure_upgrade(options: &Options, testbed: &Testbed) -> anyhow::Result
 
     let has_switched = Cell::new(false);
     let run_series = async {
-        let (mut measurement, mut is_last) = (Measurement::default(), false);
+        let mut measurement = Measurement::default();
+        // Banks submit by the clock, also while an earlier occurrence has no result.
+        let mut occurrences = FuturesUnordered::new();
         for occurrence in 2.. {
-            measurement.merge_round(run_jobs(occurrence).await?);
-            if std::mem::replace(&mut is_last, has_switched.get()) {
+            let opening = wait_for_opening(testbed, &series[0], occurrence, Duration::ZERO);
+            tokio::pin!(opening);
+            loop {
+                tokio::select! {
+                    Some(outcome) = occurrences.next() => measurement.merge_round(outcome?),
+                    job = &mut opening => break drop(job?),
+                }
+            }
+            occurrences.push(run_jobs(occurrence));
+            if has_switched.get() {
                 break;
             }
+        }
+        while let Some(outcome) = occurrences.next().await {
+            measurement.merge_round(outcome?);
         }
         anyhow::Ok(measurement)
     };

@@ -151,22 +151,14 @@ async fn change_parties(
             .get_parameters()
             .get_quorum_size(),
     );
-    let wait_for_opening = async |job: &Job, occurrence, delay| {
-        let job = job
-            .with_occurrence(occurrence)
-            .context("the job is no series")?;
-        tokio::time::sleep(job.instance.get_opening_time() + delay - testbed.desk.get_wall_time())
-            .await;
-        anyhow::Ok(job)
-    };
     let run_job = async |(index, occurrence): (usize, u32)| {
         let delay = SUBMISSION_SPREAD * index as u32 / series.len() as u32;
-        let job = wait_for_opening(&series[index], occurrence, delay).await?;
+        let job = wait_for_opening(testbed, &series[index], occurrence, delay).await?;
         run_occurrence(testbed, workload, &job, (bank_count - 1, None), &banks).await
     };
     for (change, occurrence) in changes.iter().zip((first_occurrence..).step_by(2)) {
         let complete_change = async {
-            wait_for_opening(&series[0], occurrence, Duration::ZERO).await?;
+            wait_for_opening(testbed, &series[0], occurrence, Duration::ZERO).await?;
             let started_at = Instant::now();
             let roster = testbed.change_members(change, 3 * PERIOD).await?;
             let change_time = started_at.elapsed();
@@ -186,6 +178,21 @@ async fn change_parties(
             .for_each(|outcome| measurement.merge_round(outcome));
     }
     Ok(measurement)
+}
+
+/// Returns `occurrence` of `series`, `delay` after it has opened.
+pub async fn wait_for_opening(
+    testbed: &Testbed,
+    series: &Job,
+    occurrence: u32,
+    delay: Duration,
+) -> anyhow::Result<Job> {
+    let job = series
+        .with_occurrence(occurrence)
+        .context("the job is no series")?;
+    tokio::time::sleep(job.instance.get_opening_time() + delay - testbed.desk.get_wall_time())
+        .await;
+    Ok(job)
 }
 
 pub async fn create_series(
