@@ -66,6 +66,24 @@ At first only the members of live epochs could ask for it, so a joining party wi
 A second build takes minutes. An environment variable that overrides the version would be a test hook in every bank's executable. Instead the release is a 64-byte field in the file, and the tests overwrite it in a copy.
 The party protocol names the release, so the copy really refuses the original. It has the same compiler and storage format. `scripts/build-next-release` builds one that has later ones, for `rolling-upgrade --next-executable`.
 
+## Measurements
+
+Single runs of `quorate-bench rolling-upgrade` in the dev profile, on 32 cores that other work kept at a load of 40 to 70. The second release was a real build with later message, compiler and storage versions, except at 4 parties.
+The pause is the longest job beyond the longest one before the first installation. No occurrence failed or had a stale bank.
+
+| parties | series and rows | killed at the switch | drain timeout | pause, s | last restart until all are ready, s |
+| --- | --- | --- | --- | --- | --- |
+| 4 | 3 of 300 | 1 | 5 s | 2.9, 3.0 | 5.6, 5.5 |
+| 11 | 30 of 500 | 4 | 5 s | **10.3** | 12.0 |
+| 16 | 30 of 500 | 0 | 5 s | 6.5 | 11.2 |
+
+At the bare quorum, no job ended during the drain, and the parties voted at its timeout. They begin it up to a second apart, so probably some had started a job that the others delayed. The timeout is now 3 s, since an interrupted job restarts together with the delayed ones.
+
+The first runs, with 40,000 rows at 11 parties and 4,000 at 16, missed an occurrence. The machine needed over 25 s for one even before the switch, and the scenario submitted only after the previous results. It now submits by the clock.
+**The full size has not been measured on an idle machine.**
+
+With the real second build, 0.6.0 still passed `party check` on the data during the trial, and refused it after the first start of the final release.
+
 ## What remains
 
 1. **Freeze the client protocol**, once the uploads have settled. Until then a change to a request needs no new `CLIENT_PROTOCOL_VERSION`, because 0.6.0 is unreleased.
@@ -77,7 +95,7 @@ The party protocol names the release, so the copy really refuses the original. I
 2. **The first release that changes a stored format** must consult `get_written_version`. Today only the header of the log and of the state file follows it. Blob, result, chain and spool files have their own versions.
 3. **The unit has not run under systemd**, nor the image in a container, and nobody has upgraded a deployed cluster by the manual alone. The simulator and `chaos` have no releases.
 4. **`party check` reads only the headers** of the log and the state file. It should decode the records as a start does.
-5. **A job longer than 5 s is interrupted.** Waiting for a natural gap first would spare it, but parties see gaps at different times, and the early ones then pause jobs twice. It needs a signed start of the drain.
+5. **A job longer than 3 s is interrupted**, and so is one that only some parties started before their drain. A draining party should start a job that its peers run. Waiting for a natural gap first would spare it, but parties see gaps at different times, and the early ones then pause jobs twice. It needs a signed start of the drain.
 6. `upgrade status` is not in the HTTP API or in Python, which have the releases only in the cluster's status.
 7. A SIGTERM in the milliseconds between the end of the event loop and `exec` is lost, and `party.pid` is unlocked during the launch.
 8. A certificate of any epoch counts, so that a party that has missed changes can follow. Signing the current decision again in each epoch would let parties refuse those of retired keys.

@@ -15,8 +15,9 @@ use crate::{
 
 /// A release fails after this long without a quorum, and is stable after this long with one.
 const STALL_TIMEOUT: Duration = Duration::from_secs(30);
-/// A party that starts no further job votes after this long, even if jobs still run.
-const DRAIN_TIMEOUT: Duration = Duration::from_secs(5);
+/// A party that starts no further job votes after this long, even if jobs still run. A job that only some parties
+/// have started cannot end, and the restart takes most of the remaining pause.
+const DRAIN_TIMEOUT: Duration = Duration::from_secs(3);
 /// It starts jobs again after this long without a certificate.
 const PAUSE_TIMEOUT: Duration = Duration::from_secs(8);
 /// A due activation waits this long for current reports, since a bank may have gone back.

@@ -214,7 +214,7 @@ fn an_incomplete_party_neither_drains_nor_votes_and_running_jobs_delay_a_vote_by
     cluster.run_for_seconds(60);
     assert_eq!(cluster.count_draining_parties(), 0);
     cluster.condition.is_complete = true;
-    cluster.run_for_seconds(4);
+    cluster.run_for_seconds(2);
     assert_eq!(cluster.count_draining_parties(), 4);
     assert_eq!(cluster.list_running_releases(), [FIRST; 4]);
     cluster.run_for_seconds(3);
