@@ -19,7 +19,6 @@ mod layout;
 mod linear_hash;
 mod nibbles;
 mod packing;
-mod parallel;
 mod parameters;
 mod permutation;
 mod prime;
@@ -46,7 +45,6 @@ pub use nibbles::{
 pub use packing::{
     compute_lane_weights, interleave_lanes, reconstruct_lanes, split_lanes, write_public_bit_shares,
 };
-pub use parallel::{run_with_helper_threads, set_parallel_thread_count};
 pub use parameters::{
     MAX_BANK_COUNT, MAX_LANE_COUNT, MAX_PARTY_COUNT, MAX_PRSS_PARTY_COUNT, ParameterError,
     SharingParameters,

@@ -19,7 +19,6 @@ pub(crate) struct ComputePool {
 impl ComputePool {
     /// Creates a pool of up to `thread_count` threads for short tasks, and as many for long ones.
     pub(crate) fn new(thread_count: usize) -> io::Result<Self> {
-        quorate_math::set_parallel_thread_count(thread_count);
         Ok(Self {
             short_tasks: PriorityPool::new("compute", thread_count)?,
             long_tasks: PriorityPool::new("compute-long", thread_count)?,

@@ -11,7 +11,6 @@ use std::ops::Range;
 use super::PrssSeed;
 use crate::kernel::{Combination, get_kernels};
 use crate::keystream::{AesKey, CHUNK_BYTES, Chunk, KeystreamBuffer, split_into_chunks};
-use crate::parallel::write_parts;
 use crate::{Field, binary};
 
 /// A basis of GF(16) over GF(2), in which the coordinates of an element are its packed nibble.
@@ -54,12 +53,6 @@ impl BinarySum {
     }
 
     pub(super) fn add_elements(&self, stream: u64, offset: usize, output: &mut [u8]) {
-        write_parts(output, self.keys.len() * output.len(), |start, part| {
-            self.add_part(stream, offset + start, part);
-        });
-    }
-
-    fn add_part(&self, stream: u64, offset: usize, output: &mut [u8]) {
         for chunk in split_into_chunks::<CHUNK_BYTES>(stream, offset, output.len()) {
             self.visit_planes(&chunk, None, |planes| {
                 get_kernels().combine_vectors(
@@ -108,19 +101,6 @@ impl BinarySum {
 
     /// Like [`Self::expand_bits`] from bit `8 * offset_bytes` on, with two shares per byte of `output`.
     pub(super) fn write_nibbles(
-        &self,
-        stream: u64,
-        offset_bytes: usize,
-        addend: Option<&[u8]>,
-        output: &mut [u8],
-    ) {
-        write_parts(output, self.keys.len() * output.len() / 4, |start, part| {
-            let addend = addend.map(|addend| &addend[start / 4..]);
-            self.write_nibble_part(stream, offset_bytes + start / 4, addend, part);
-        });
-    }
-
-    fn write_nibble_part(
         &self,
         stream: u64,
         offset_bytes: usize,

@@ -9,7 +9,6 @@ use std::ops::Range;
 use super::PrssSeed;
 use crate::kernel::get_kernels;
 use crate::keystream::{AesKey, CHUNK_BYTES, KeystreamBuffer, split_into_chunks};
-use crate::parallel::write_parts;
 use crate::{Field, PRIME_MODULUS};
 
 /// A batch with at most this sum of absolute weights has sums of magnitude at most 2^62.
@@ -65,14 +64,8 @@ impl PrimeSum {
     }
 
     pub(crate) fn add_elements(&self, stream: u64, offset: usize, output: &mut [u8]) {
-        write_parts(output, self.keys.len() * output.len(), |start, part| {
-            self.add_part(stream, 8 * offset + start, part);
-        });
-    }
-
-    fn add_part(&self, stream: u64, offset_bytes: usize, output: &mut [u8]) {
         let mut buffer = KeystreamBuffer([0; 2 * CHUNK_BYTES]);
-        for chunk in split_into_chunks::<CHUNK_BYTES>(stream, offset_bytes, output.len()) {
+        for chunk in split_into_chunks::<CHUNK_BYTES>(stream, 8 * offset, output.len()) {
             let sums = &mut buffer.0[..2 * chunk.generated_bytes];
             for batch in &self.batches {
                 sums.as_chunks_mut().0.fill(SUM_BIAS.to_le_bytes());

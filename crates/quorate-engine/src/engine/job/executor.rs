@@ -8,7 +8,7 @@ use quorate_api::trace::Activity;
 use quorate_circuit::stage::{InputId, InputSource, Stage};
 use quorate_evaluation::dealing::SegmentId;
 use quorate_evaluation::evaluation::{JobRandomness, StageEvaluator, ValueCheck};
-use quorate_math::{Field, run_with_helper_threads};
+use quorate_math::Field;
 
 use super::channel::Channel;
 use super::coding::choose_coding;
@@ -24,9 +24,6 @@ use crate::engine::round::{CompiledStage, Evaluated, LayerShares, RoundTask, Wai
 use crate::engine::snapshot::Snapshot;
 use crate::engine::task::JobOutput;
 use crate::engine::wire_form::LayerDemand;
-
-/// A stage of this much memory derives its randomness on several cores. Smaller ones share the cores by job.
-const MIN_PARALLEL_STAGE_BYTES: usize = 64 << 20;
 
 /// The evaluation of the stage that follows `base`.
 pub struct Executor {
@@ -404,12 +401,7 @@ impl Executor {
         evaluate: impl FnOnce() -> Result<Evaluated, AttemptError> + Send + 'static,
     ) {
         let id = self.id;
-        let stage_bytes = (self.compiled.as_ref()).and_then(|stage| stage.memory_bytes.first());
-        let is_parallel = stage_bytes >= Some(&MIN_PARALLEL_STAGE_BYTES);
-        channel.spawn_task(context, move || match is_parallel {
-            true => JobOutput::Evaluation(id, run_with_helper_threads(evaluate)),
-            false => JobOutput::Evaluation(id, evaluate()),
-        });
+        channel.spawn_task(context, move || JobOutput::Evaluation(id, evaluate()));
     }
 }
 
