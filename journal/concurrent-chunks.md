@@ -30,12 +30,12 @@ The times are estimates from the trace's rates: 700 Mbit/s, 0.1 s per hop, and 1
 | c. several cores, and layers in slices | up to 13 s of computing; one latency per coded layer, 7 s | 48 | Half of the computing is in instructions of under 0.1 ms. The second latency stays, because a round needs the whole previous one. |
 | **d. prepared chunks** | 85 of the 111 opened bytes per row, and the conversion's rounds | 12 + 5 × (2.0 of hops + 0.9 of bytes + 1.5 of computing) + 2 = 36 in turn; **about 26** in a pipeline | 500 MB of spool, and a minute of lead time. Without that time it opens 13% more than today. |
 
-**Only d removes bytes without giving up spare parties**, and it needs no new agreement beyond the binding of a preparation. So it is the design, with the coarse part of c.
+**Only d removes bytes without giving up spare parties**, and it needs no new agreement beyond the binding of a preparation. So it is the design.
 At a million rows d needs no chunks at all: they had been chosen there for memory alone.
 
 ## What was built
 
-- **A list of up to 2^20 rows is prepared**, if t is at most 3. Its preparation had cached 236 MB of masks, which the memory budget then refused to keep. It now stops at 40 MiB, and the peak is 849 MB, against 1,152 when the chunks were introduced.
+- **A list of up to 2^20 rows is prepared**, if t is at most 3. Its preparation had cached 236 MB of masks, which the memory budget then refused to keep. It now stops at 40 MiB, and the peak is 670 to 850 MB, against 1,152 when the chunks were introduced. The limit was not measured alone.
 - **Dealt chunks have a fifth step.** The extraction from 8 dealers made the conversion 9 rounds long, while the other steps took 5 at most. The new step stores the two summands under fresh masks, which opens 12 more bytes per row.
 - A list has as few chunks as their size allows, instead of at least five. At 1,100,000 rows that saves two cycles and a prime stage, by count.
 
@@ -47,8 +47,21 @@ At a million rows d needs no chunks at all: they had been chosen there for memor
 | the same, `hourly-cold` | 20.5 → 21.9 | 106 → 37 | 461 → 466 | 11.1 → 18.6 | 498 → 758 |
 | 16 parties | 55.4 → 47.4 | 322 → 239 | 1,757 → 1,799 | 23.6 → 25.1 | 1,248 → 1,280 |
 
+With the release profile, after the change, one run each at 11 parties. Release 0.5.0 took 19.6 s for a million rows, and 61.4 s for five.
+
+| run | wait, s | job time, s | hops | CPU in the wait, s | peak memory, MB |
+| --- | --- | --- | --- | --- | --- |
+| 1,000,000 rows | **7.4** | 4.8 | 26 | 4.0 | 671 |
+| the same, `hourly-cold` | 12.2 | 9.6 | 37 | 7.7 | 833 |
+| 5,000,000 rows, whose stages are unchanged | 65.4 | 51.2 | 180 | 43.1 | 1,230 |
+
+With exactly 2t+1 parties (`slow-disk --sync-delay 0s`, on a busy host), a million rows waited 13.9 s against 7.8 s without faults, a ratio of 1.8.
+
 ## What failed, and wrong guesses
 
+- **Keystreams on several cores gained nothing.** The commit "Derive the randomness of a large stage on several cores" divides each PRSS vector of a stage of 64 MiB or more among up to 8 threads.
+  The job times of the three runs above became 4.6, 9.6 and 51.5 s, for 6 to 21% more CPU time, so the next commit removes it. The likely causes: eleven parties shared 32 hardware threads, and the keystreams of
+  later rounds already overlap the transfers. It may gain on separate machines with idle cores; try it there before building any more of option c.
 - One chunk of a million rows would have 44 rounds, but its compaction takes 498 MB. I blamed the selectors, which the schedule stores a round ahead, and stored them late. The estimate did not
   move. The memory is the index lists of `test_prefixes`: 8 bytes per group and slot of the band, which grows as `rows^1.5`. So chunks stay at 2^19 rows.
 - A first comparison was built with `lto = "off"` to save time. That also turns off inlining between a crate's own code units, and the iterators of `sum_rows` and `Translation` became calls.
@@ -63,7 +76,7 @@ At a million rows d needs no chunks at all: they had been chosen there for memor
 4. Derive the masks of a stage's first round while the previous stage's last round travels. The prepared variables that it reads are known then.
 5. **16 parties still miss their target**, at 2 GB and 239 hops. Prepared gadgets with dealt randomness would need 700 mask bits per row as bytes in the spool. Smaller steps: the sixth round of a cycle serves only the sample, and
    four of the five prime stages exist only to bound their memory.
-6. Replace the index lists of `test_prefixes` by an operation that computes the indices, and divide the passes and `SumByKey` among the helper threads.
+6. Replace the index lists of `test_prefixes` by an operation that computes the indices.
 7. Send the 3 spare copies of each piece only after a delay, which would cut 2.86 bytes per opened byte toward 2.0. Measure it under freezes.
 
 Nothing here was timed on separate machines.
