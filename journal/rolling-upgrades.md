@@ -68,7 +68,7 @@ The party protocol names the release, so the copy really refuses the original. I
 
 ## Measurements
 
-Single runs of `quorate-bench rolling-upgrade` in the dev profile, on 32 cores that other work kept at a load of 40 to 70. The second release was a real build with later message, compiler and storage versions, except at 4 parties.
+Single runs of `quorate-bench rolling-upgrade` in the dev profile, on 32 cores that other work kept at a load of 40 to 80. The second release was a real build with later message, compiler and storage versions, except at 4 parties and in the last row.
 The pause is the longest job beyond the longest one before the first installation. No occurrence failed or had a stale bank.
 
 | parties | series and rows | killed at the switch | drain timeout | pause, s | last restart until all are ready, s |
@@ -76,6 +76,8 @@ The pause is the longest job beyond the longest one before the first installatio
 | 4 | 3 of 300 | 1 | 5 s | 2.9, 3.0 | 5.6, 5.5 |
 | 11 | 30 of 500 | 4 | 5 s | **10.3** | 12.0 |
 | 16 | 30 of 500 | 0 | 5 s | 6.5 | 11.2 |
+| 4 | 3 of 300 | 1 | 3 s | 2.4 | 5.5 |
+| 11 | 30 of 500 | 4 | 3 s | 8.8 | 9.7 |
 
 At the bare quorum, no job ended during the drain, and the parties voted at its timeout. They begin it up to a second apart, so probably some had started a job that the others delayed. The timeout is now 3 s, since an interrupted job restarts together with the delayed ones.
 
