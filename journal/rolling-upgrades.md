@@ -101,3 +101,7 @@ With the real second build, 0.6.0 still passed `party check` on the data during 
 6. `upgrade status` is not in the HTTP API or in Python, which have the releases only in the cluster's status.
 7. A SIGTERM in the milliseconds between the end of the event loop and `exec` is lost, and `party.pid` is unlocked during the launch.
 8. A certificate of any epoch counts, so that a party that has missed changes can follow. Signing the current decision again in each epoch would let parties refuse those of retired keys.
+9. A model-labelled review found three faults that are fixed and tested: a release that finished no job became final once a fix was installed, a party that could not verify a trial took it as final, and a vote outlasted lost data. These remain:
+   - A release that hangs in every job does not fail by itself, since no timeout tells that from a long job.
+   - One member can force an activation without slack, and repeat a failed trial. Requiring t+1 members needs requests that last longer than a command.
+   - A party that joins during a trial with only that release writes its format, and cannot return. The model gives it the final release's format, and has crashes only at the start.

@@ -62,7 +62,7 @@ impl NodeConfig {
         let chain =
             (config.storage).load_chain(files.roster_file.roster.clone(), &files.identities)?;
         let roster = chain.get_roster();
-        select_written_format(&config.storage, roster)?;
+        select_written_format(&config.storage, roster);
         if let Err(cause) = files.validate_address_names(roster) {
             tracing::warn!("{cause}: the address applies once a change adds that party");
         }

@@ -71,7 +71,7 @@ pub fn run_party(config_path: &Path) -> Result<Option<Command>, NodeError> {
         &config.storage,
         chain.get_roster(),
         sender.clone(),
-    )?;
+    );
     let mut host = Host::new(settings, chain, files.identities.clone(), || {
         Entropy::System
     });

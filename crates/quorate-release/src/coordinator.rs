@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use quorate_types::identity::Identity;
-use quorate_types::ids::{PartyId, PartySet};
+use quorate_types::ids::{MemberId, PartyId, PartySet};
 use quorate_types::roster::Roster;
 use quorate_types::time::Timestamp;
 
@@ -20,6 +20,8 @@ const STALL_TIMEOUT: Duration = Duration::from_secs(30);
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(3);
 /// It starts jobs again after this long without a certificate.
 const PAUSE_TIMEOUT: Duration = Duration::from_secs(8);
+/// A party withdraws its vote once it has lacked data for this long. It lacks each new input for a moment.
+const INCOMPLETE_TIMEOUT: Duration = Duration::from_secs(3);
 /// A due activation waits this long for current reports, since a bank may have gone back.
 const REPORT_DELAY: Duration = Duration::from_secs(1);
 /// A party that waits for others asks one of them per interval.
@@ -50,6 +52,8 @@ struct DueActivation {
     drain_started_at: Option<Timestamp>,
     /// Stays set, so that all parties' votes exist at once.
     is_drained: bool,
+    /// When the party last lacked no data.
+    complete_at: Timestamp,
 }
 
 struct Peer {
@@ -74,7 +78,8 @@ pub struct Coordinator {
     /// The start of the last check that has ended, or `None` if the installed executable runs.
     checked_at: Option<Timestamp>,
     peers: BTreeMap<PartyId, Peer>,
-    request: Option<(ActivationRequest, Timestamp)>,
+    /// Each operator's last request, with its expiry.
+    requests: BTreeMap<MemberId, (ActivationRequest, Timestamp)>,
     due_activation: Option<DueActivation>,
     ready_since: Option<Timestamp>,
     stalled_since: Option<Timestamp>,
@@ -106,7 +111,7 @@ impl Coordinator {
             next_check_at: is_launched.then(Timestamp::default),
             checked_at: is_launched.then(Timestamp::default),
             peers: BTreeMap::new(),
-            request: None,
+            requests: BTreeMap::new(),
             due_activation: None,
             ready_since: None,
             stalled_since: None,
@@ -187,9 +192,15 @@ impl Coordinator {
     }
 
     /// Applies an operator's request.
-    pub fn handle_activation(&mut self, now: Timestamp, request: ActivationRequest) {
-        self.is_round_due |= self.request.is_none();
-        self.request = Some((request, now + REFRESH_INTERVAL));
+    pub fn handle_activation(
+        &mut self,
+        now: Timestamp,
+        member: MemberId,
+        request: ActivationRequest,
+    ) {
+        self.is_round_due |= self.requests.is_empty();
+        self.requests
+            .insert(member, (request, now + REFRESH_INTERVAL));
     }
 
     /// Applies the report of `party`, or with `None` a failed exchange.
@@ -233,9 +244,10 @@ impl Coordinator {
         let is_stalled =
             !condition.is_ready && self.count_reachable_parties(|_| true) >= quorum_size;
         self.report.is_ready = condition.is_ready;
-        self.report.is_stable = has_lasted(&mut self.ready_since, condition.is_ready, now);
+        self.report.is_stable = has_lasted(&mut self.ready_since, condition.is_ready, now)
+            && (condition.has_finished_job || !condition.has_running_job);
         let is_stalled = has_lasted(&mut self.stalled_since, is_stalled, now);
-        self.request.take_if(|(_, expiry)| now >= *expiry);
+        self.requests.retain(|_, (_, expiry)| now < *expiry);
         self.update_record();
         let Some(decision) = self.report.decision.clone() else {
             return;
@@ -281,7 +293,7 @@ impl Coordinator {
             return peers;
         }
         let interval = match &report.decision {
-            _ if !report.is_ready || report.proposal.is_some() || self.request.is_some() => {
+            _ if !report.is_ready || report.proposal.is_some() || !self.requests.is_empty() => {
                 POLL_INTERVAL
             }
             None => POLL_INTERVAL,
@@ -351,16 +363,19 @@ impl Coordinator {
     fn update_record(&mut self) {
         let threshold = self.roster.get_parameters().threshold;
         let Some(decision) = &self.report.decision else {
-            // These peers would have sent a certificate.
+            // The certificate of a trial may be of an epoch that this party has yet to learn.
             let is_running = |release: &&Release| {
-                let peers = self
-                    .peers
-                    .values()
-                    .filter(|peer| peer.is_reachable && peer.report.is_ready);
-                peers
-                    .filter(|peer| peer.report.running_release == **release)
-                    .count()
-                    > threshold
+                let decision = Decision::new((*release).clone());
+                let is_witness = |Peer {
+                                      report,
+                                      is_reachable,
+                                  }: &&Peer| {
+                    *is_reachable
+                        && report.is_ready
+                        && report.running_release == **release
+                        && (report.decision.as_ref()).is_none_or(|other| *other == decision)
+                };
+                self.peers.values().filter(is_witness).count() > threshold
             };
             if let Some(release) = self.available.iter().find(is_running) {
                 self.adopt_decision(Decision::new(release.clone()), None);
@@ -385,7 +400,7 @@ impl Coordinator {
         }
         let has_release = |report: &Report| report.installed_release == *release;
         let peers = self.peers.values().filter(|peer| has_release(&peer.report));
-        let is_requested = self.request.as_ref().is_some_and(|(request, _)| {
+        let is_requested = self.requests.values().any(|(request, _)| {
             let quorum_size = self.roster.get_parameters().get_quorum_size();
             (&request.release, request.trial_number) == (release, decision.get_next_trial_number())
                 && self.count_reachable_parties(|report| report.is_ready && has_release(report))
@@ -424,6 +439,7 @@ impl Coordinator {
                 started_at: now,
                 drain_started_at: None,
                 is_drained: false,
+                complete_at: now,
             }
         });
         let is_prepared = now - due.started_at >= REPORT_DELAY
@@ -433,7 +449,11 @@ impl Coordinator {
         let drain_started_at = due.drain_started_at.or(is_prepared.then_some(now))?;
         due.drain_started_at = Some(drain_started_at);
         due.is_drained |= !condition.has_running_job || now - drain_started_at >= DRAIN_TIMEOUT;
-        (due.is_drained).then(|| self.report.installed_release.clone())
+        if condition.is_complete {
+            due.complete_at = now;
+        }
+        (due.is_drained && now - due.complete_at < INCOMPLETE_TIMEOUT)
+            .then(|| self.report.installed_release.clone())
     }
 }
 

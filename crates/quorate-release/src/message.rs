@@ -43,7 +43,7 @@ pub struct Report {
     pub installation_error: Option<String>,
     /// Whether it serves clients, in contact with a quorum.
     pub is_ready: bool,
-    /// Whether it has done so for the stall timeout.
+    /// Whether it has done so for the stall timeout, and has finished a job or has none.
     pub is_stable: bool,
     /// Whether it has itself seen that enough parties have `installed_release`.
     pub is_activation_due: bool,

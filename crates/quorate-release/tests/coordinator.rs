@@ -8,7 +8,7 @@ use quorate_release::{
     ActivationRequest, Certificate, Coordinator, Decision, PartyCondition, Release, Report, Trial,
 };
 use quorate_types::identity::Identity;
-use quorate_types::ids::PartyId;
+use quorate_types::ids::{MemberId, PartyId};
 use quorate_types::roster::Roster;
 use quorate_types::time::Timestamp;
 use serde_json::json;
@@ -204,6 +204,61 @@ fn a_party_without_a_record_learns_the_release_with_which_the_cluster_began() {
 }
 
 #[test]
+fn a_release_that_finishes_no_job_is_not_final_and_banks_can_go_back() {
+    let mut cluster = Cluster::new();
+    cluster.condition.has_running_job = true;
+    cluster.install_releases(0..4, &[FIRST, NEXT]);
+    cluster.run_for_seconds(10);
+    cluster.install_releases(0..4, &[FIRST, NEXT, Release::new(3, 0, 0)]);
+    cluster.run_for_seconds(100);
+    assert_eq!(cluster.list_running_releases(), [NEXT; 4]);
+    assert!(!cluster.parties[0].get_report().is_stable);
+    cluster.install_releases(0..3, &[FIRST]);
+    cluster.run_for_seconds(10);
+    assert_eq!(cluster.list_running_releases(), [FIRST; 4]);
+}
+
+#[test]
+fn a_party_that_cannot_verify_a_trial_does_not_take_it_as_final() {
+    let mut cluster = Cluster::new();
+    cluster.install_releases(0..4, &[FIRST, NEXT]);
+    cluster.run_for_seconds(10);
+    cluster.parties.pop();
+    let mut party = cluster.start_party(3, NEXT);
+    for (index, peer) in (0..).zip(&cluster.parties) {
+        let report = Report {
+            certificate: None,
+            ..peer.get_report().clone()
+        };
+        party.handle_report(PartyId(index), Some(report));
+    }
+    party.handle_tick(cluster.now, cluster.condition);
+    assert_eq!(party.get_record(), None);
+}
+
+#[test]
+fn a_vote_outlasts_another_members_request_and_ends_with_missing_data() {
+    let mut cluster = Cluster::new();
+    cluster.install_releases(0..3, &[FIRST, NEXT]);
+    for is_complete in [true, false] {
+        cluster.condition.is_complete = is_complete;
+        for (member, min_slack) in [(MemberId(0), 0), (MemberId(1), 9)] {
+            let request = ActivationRequest {
+                release: NEXT,
+                trial_number: 1,
+                min_slack,
+            };
+            cluster.parties[0].handle_activation(cluster.now, member, request);
+        }
+        cluster.run_for_seconds(4);
+        assert_eq!(
+            cluster.parties[0].get_report().proposal.is_some(),
+            is_complete
+        );
+    }
+}
+
+#[test]
 fn an_incomplete_party_neither_drains_nor_votes_and_running_jobs_delay_a_vote_by_seconds() {
     let mut cluster = Cluster::new();
     (
@@ -232,7 +287,7 @@ fn a_request_needs_its_slack_and_without_a_certificate_pauses_jobs_once() {
                 trial_number: 1,
                 min_slack,
             };
-            cluster.parties[0].handle_activation(cluster.now, request);
+            cluster.parties[0].handle_activation(cluster.now, MemberId(0), request);
             cluster.run_for_seconds(1);
             cluster.count_draining_parties() > 0
         };

@@ -18,7 +18,7 @@ use tokio::sync::oneshot;
 use super::launcher::Launcher;
 use super::record_file::{build_record_path, load_record, write_record};
 use crate::event::{Event, EventSender};
-use crate::storage::{FORMAT_VERSION, StorageConfig, StorageError};
+use crate::storage::{FORMAT_VERSION, StorageConfig};
 
 /// An input of the [`UpgradeDriver`].
 pub(crate) enum UpgradeEvent {
@@ -27,8 +27,8 @@ pub(crate) enum UpgradeEvent {
     Answer(Digest, PartyId, Option<Box<Report>>),
     /// The start of a check, the available releases, and its error.
     Checked(Timestamp, Vec<Release>, Option<String>),
-    /// The end of a write, with the record if it has succeeded.
-    Stored(Option<Box<ReleaseRecord>>),
+    /// The end of a write, with the record or the error.
+    Stored(Result<Box<ReleaseRecord>, String>),
 }
 
 struct Endpoints {
@@ -45,6 +45,7 @@ pub(crate) struct UpgradeDriver {
     record_path: PathBuf,
     stored_record: Option<ReleaseRecord>,
     is_storing: bool,
+    has_failed_write: bool,
     endpoints: Option<Endpoints>,
     /// The peers with an exchange in progress, and those that need a further one.
     pending_peers: PartySet,
@@ -58,8 +59,8 @@ impl UpgradeDriver {
         storage: &StorageConfig,
         roster: &Roster,
         sender: EventSender,
-    ) -> Result<Self, StorageError> {
-        let record = load_record(storage, roster)?;
+    ) -> Self {
+        let record = load_record(storage, roster);
         let (launcher, own_release) = (Launcher::find_launcher(), get_own_release());
         let coordinator = Coordinator::new(
             roster.clone(),
@@ -75,13 +76,14 @@ impl UpgradeDriver {
             record_path: build_record_path(&storage.state_file),
             stored_record: record,
             is_storing: false,
+            has_failed_write: false,
             endpoints: None,
             pending_peers: PartySet::default(),
             queued_peers: PartySet::default(),
             sender,
         };
         driver.log_decision();
-        Ok(driver)
+        driver
     }
 
     pub(crate) fn get_report(&self) -> &Report {
@@ -165,7 +167,7 @@ impl UpgradeDriver {
                         roster.get_member(member).is_some() && roster.get_bank(member).is_none()
                     });
                 if let Some(activation) = request.activation.filter(|_| is_operator) {
-                    self.coordinator.handle_activation(now, activation);
+                    self.coordinator.handle_activation(now, member, activation);
                 }
                 if let Some((party, report)) = party.zip(request.report) {
                     self.coordinator.handle_report(party, Some(report));
@@ -184,10 +186,19 @@ impl UpgradeDriver {
                 }
                 self.coordinator.handle_check(started_at, available, error);
             }
-            UpgradeEvent::Stored(record) => {
+            UpgradeEvent::Stored(Err(error)) => {
+                if !std::mem::replace(&mut self.has_failed_write, true) {
+                    tracing::warn!(
+                        error,
+                        "cannot store the active release, which a switch requires"
+                    );
+                }
+                // The next tick repeats the write.
                 self.is_storing = false;
-                // The next tick repeats a failed write.
-                let Some(record) = record else { return };
+                return;
+            }
+            UpgradeEvent::Stored(Ok(record)) => {
+                (self.is_storing, self.has_failed_write) = (false, false);
                 let previous = self.stored_record.replace(*record.clone());
                 if previous.is_none_or(|previous| previous.decision != record.decision) {
                     self.log_decision();
@@ -237,10 +248,8 @@ impl UpgradeDriver {
             self.is_storing = true;
             let (path, record) = (self.record_path.clone(), record.clone());
             self.spawn_blocking(move || {
-                let outcome = write_record(&path, &record).inspect_err(
-                    |error| tracing::debug!(%error, "cannot store the active release"),
-                );
-                UpgradeEvent::Stored(outcome.ok().map(|()| record.into()))
+                let outcome = write_record(&path, &record).map_err(|error| error.to_string());
+                UpgradeEvent::Stored(outcome.map(|()| record.into()))
             });
         }
         if self.coordinator.poll_check(now) {

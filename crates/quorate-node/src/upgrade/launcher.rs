@@ -139,7 +139,7 @@ pub fn select_executable(config_path: &Path, is_run: bool) -> Result<Option<Comm
         .unwrap_or(StorageConfig::default().state_file);
     let record_path = build_record_path(&config_path.with_file_name(state_file));
     let build_path = |release| build_executable_path(&launcher.path, release);
-    let release = match read_record(&record_path)? {
+    let release = match read_record(&record_path) {
         Some(mut record) => {
             let release = record.select_release(&available);
             if is_run

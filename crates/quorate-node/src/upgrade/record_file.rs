@@ -12,38 +12,44 @@ pub(super) fn build_record_path(state_file: &Path) -> PathBuf {
     state_file.with_added_extension("release.json")
 }
 
-/// Returns `None` for a missing or corrupted file, whose content the peers have.
-pub(super) fn read_record(path: &Path) -> Result<Option<ReleaseRecord>, StorageError> {
-    match std::fs::read(path) {
-        Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
-        outcome => Ok(serde_json::from_slice(&outcome.with_path(path)?).ok()),
-    }
+/// Returns `None` for a missing, unreadable or corrupted file, whose content the peers have.
+pub(super) fn read_record(path: &Path) -> Option<ReleaseRecord> {
+    (std::fs::read(path).and_then(|data| Ok(serde_json::from_slice(&data)?)))
+        .inspect_err(|error| {
+            if error.kind() != ErrorKind::NotFound {
+                tracing::warn!(path = %path.display(), %error, "cannot read the active release");
+            }
+        })
+        .ok()
 }
 
 /// Returns the record, unless it is left from another cluster than that of `roster`.
-pub(super) fn load_record(
-    storage: &StorageConfig,
-    roster: &Roster,
-) -> Result<Option<ReleaseRecord>, StorageError> {
-    let record = read_record(&build_record_path(&storage.state_file))?;
-    Ok(record.filter(|record| record.has_cluster(roster)))
+pub(super) fn load_record(storage: &StorageConfig, roster: &Roster) -> Option<ReleaseRecord> {
+    read_record(&build_record_path(&storage.state_file)).filter(|record| record.has_cluster(roster))
 }
 
 /// Makes the process write the storage format of the final release, if that is an earlier one.
-pub(crate) fn select_written_format(
-    storage: &StorageConfig,
-    roster: &Roster,
-) -> Result<(), StorageError> {
-    if let Some(record) = load_record(storage, roster)?
+pub(crate) fn select_written_format(storage: &StorageConfig, roster: &Roster) {
+    if let Some(record) = load_record(storage, roster)
         && record.decision.final_release < *get_own_release()
     {
         StorageConfig::limit_written_format(record.format_version);
     }
-    Ok(())
 }
 
 pub(super) fn write_record(path: &Path, record: &ReleaseRecord) -> Result<(), StorageError> {
     (serde_json::to_vec(record).map_err(io::Error::from))
         .and_then(|data| write_durably(path, &data))
         .with_path(path)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_unreadable_record_counts_as_missing() -> io::Result<()> {
+        assert_eq!(read_record(tempfile::tempdir()?.path()), None);
+        Ok(())
+    }
 }
