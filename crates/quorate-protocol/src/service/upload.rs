@@ -3,6 +3,7 @@
 mod link_reservation;
 mod list_prefetch;
 mod list_uploads;
+mod repair_delays;
 mod verification_load;
 mod verified_bundles;
 
@@ -40,6 +41,7 @@ use quorate_types::time::Timestamp;
 use self::link_reservation::LinkReservation;
 use self::list_prefetch::ListPrefetch;
 use self::list_uploads::{ListUploads, OfferOutcome};
+use self::repair_delays::RepairDelays;
 use self::verification_load::{VerificationCost, VerificationLoad};
 pub(super) use self::verified_bundles::BundleState;
 use self::verified_bundles::VerifiedBundles;
@@ -99,6 +101,7 @@ pub(crate) struct Uploads {
     list_prefetch: ListPrefetch,
     list_uploads: ListUploads,
     link_reservation: LinkReservation,
+    repair_delays: RepairDelays,
     next_scan_at: Timestamp,
 }
 
@@ -115,6 +118,7 @@ impl Uploads {
             list_prefetch: ListPrefetch::default(),
             list_uploads: ListUploads::default(),
             link_reservation: LinkReservation::default(),
+            repair_delays: RepairDelays::default(),
             next_scan_at: Timestamp::default(),
         }
     }
@@ -270,8 +274,21 @@ impl Uploads {
 
     /// Holds back the repair of the inputs that are on their way, and fetches the missing lists of open jobs.
     fn steer_fetches(&mut self, context: &mut Context, resources: &mut Resources) {
-        for id in self.transfers.iter_expected_copies(context) {
-            (resources.content).postpone_repair(id.header, context.now + 2 * SCAN_INTERVAL);
+        // No signature covers an announcement, so it counts only for an input of its own bank and job.
+        let is_in_slot = |id: &&TransferId| {
+            let slot = (resources.directory.get_job(&id.job))
+                .and_then(|job| job.get_slots().get(id.bank.to_index()));
+            slot.is_some_and(|slot| {
+                slot.iter_records()
+                    .any(|record| record.bundle.header.digest == id.header)
+            })
+        };
+        let ids = self
+            .transfers
+            .iter_expected_copies(context)
+            .filter(is_in_slot);
+        for header in (self.repair_delays).select_headers(context.now, ids.map(|id| id.header)) {
+            (resources.content).postpone_repair(header, context.now + 2 * SCAN_INTERVAL);
         }
         let lists = (resources.directory.iter_open_jobs())
             .filter_map(|(_, job)| job.instance.get_specification().counterparties)

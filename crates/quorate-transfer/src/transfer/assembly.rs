@@ -61,6 +61,14 @@ impl Assembly {
         self.prefix_bytes
     }
 
+    pub(crate) fn has_early_ranges(&self) -> bool {
+        !self.early_ranges.is_empty()
+    }
+
+    pub(crate) fn discard_early_ranges(&mut self) {
+        self.early_ranges.clear();
+    }
+
     /// Returns that prefix, unless the payload has been taken.
     pub(crate) fn get_prefix(&self) -> &[u8] {
         &self.prefix

@@ -6,6 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use quorate_api::transfer::Rank;
 use quorate_api::transfer::timeouts::{EVIDENCE_LIFETIME, QUERY_INTERVAL, TURN_TIMEOUT};
+use quorate_types::ids::BankId;
 use quorate_types::time::Timestamp;
 
 /// No grant is smaller, unless it completes its transfer.
@@ -42,6 +43,7 @@ enum State {
 
 #[derive(Clone, Copy)]
 struct Entry<Source> {
+    bank: BankId,
     source: Source,
     state: State,
     size_bytes: u64,
@@ -73,12 +75,13 @@ struct SourceState {
     distrusted_until: Timestamp,
 }
 
-#[derive(Default)]
+#[derive(Clone, Copy, Default, PartialEq)]
 struct Totals {
     /// By lane.
     reserved_bytes: [u64; 2],
     /// The transfers that the second of those counts.
     large_count: u64,
+    reserved_count: u64,
     held_bytes: u64,
     slow_bytes: u64,
     idle_bytes: u64,
@@ -92,6 +95,8 @@ pub(super) struct GrantQueue<Source> {
     candidates: [BTreeSet<Rank>; 4],
     sources: BTreeMap<Source, SourceState>,
     totals: Totals,
+    /// The same for each bank that has any.
+    bank_totals: BTreeMap<BankId, Totals>,
 }
 
 impl<Source: Copy + Ord> GrantQueue<Source> {
@@ -102,6 +107,7 @@ impl<Source: Copy + Ord> GrantQueue<Source> {
             candidates: Default::default(),
             sources: BTreeMap::new(),
             totals: Totals::default(),
+            bank_totals: BTreeMap::new(),
         }
     }
 
@@ -111,29 +117,35 @@ impl<Source: Copy + Ord> GrantQueue<Source> {
             true => *total += size_bytes,
             false => *total -= size_bytes,
         };
-        let totals = &mut self.totals;
-        let reserved_bytes = &mut totals.reserved_bytes[usize::from(rank.is_deferred)];
-        match entry.state {
-            State::Idle | State::Waiting => count(&mut totals.idle_bytes, entry.received_bytes),
-            State::Admitted(_) => count(reserved_bytes, entry.size_bytes),
-            State::Slow => count(&mut totals.slow_bytes, entry.size_bytes),
-            State::Held => {
-                count(reserved_bytes, entry.size_bytes);
-                count(
-                    &mut totals.held_bytes,
-                    entry.size_bytes * u64::from(!rank.is_deferred),
-                );
+        let bank_totals = self.bank_totals.entry(entry.bank).or_default();
+        for totals in [&mut self.totals, &mut *bank_totals] {
+            let reserved_bytes = &mut totals.reserved_bytes[usize::from(rank.is_deferred)];
+            match entry.state {
+                State::Idle | State::Waiting => count(&mut totals.idle_bytes, entry.received_bytes),
+                State::Admitted(_) => count(reserved_bytes, entry.size_bytes),
+                State::Slow => count(&mut totals.slow_bytes, entry.size_bytes),
+                State::Held => {
+                    count(reserved_bytes, entry.size_bytes);
+                    count(
+                        &mut totals.held_bytes,
+                        entry.size_bytes * u64::from(!rank.is_deferred),
+                    );
+                }
             }
+            let is_reserved = matches!(entry.state, State::Admitted(_) | State::Held);
+            count(
+                &mut totals.large_count,
+                u64::from(is_reserved && rank.is_deferred),
+            );
+            count(&mut totals.reserved_count, is_reserved.into());
+            count(&mut totals.buffered_bytes, entry.received_bytes);
         }
-        let is_reserved = matches!(entry.state, State::Admitted(_) | State::Held);
-        count(
-            &mut totals.large_count,
-            u64::from(is_reserved && rank.is_deferred),
-        );
-        count(&mut totals.buffered_bytes, entry.received_bytes);
+        if *bank_totals == Totals::default() {
+            self.bank_totals.remove(&entry.bank);
+        }
         let outstanding_bytes = entry.granted_bytes.saturating_sub(entry.received_bytes);
         if outstanding_bytes > 0 {
-            count(&mut totals.outstanding_bytes, outstanding_bytes);
+            count(&mut self.totals.outstanding_bytes, outstanding_bytes);
             let source = self.sources.entry(entry.source).or_default();
             count(&mut source.outstanding_bytes, outstanding_bytes);
         }
@@ -154,15 +166,17 @@ impl<Source: Copy + Ord> GrantQueue<Source> {
         }
     }
 
-    /// Records that `source` offers the transfer `rank`.
+    /// Records that `source` offers the transfer `rank`. A bank that `has_party` always gets memory for one small transfer.
     pub(super) fn request_grant(
         &mut self,
         now: Timestamp,
         rank: Rank,
         source: Source,
+        (bank, has_party): (BankId, bool),
         size_bytes: u64,
     ) {
         self.entries.entry(rank).or_insert(Entry {
+            bank,
             source,
             state: State::Idle,
             size_bytes,
@@ -176,6 +190,15 @@ impl<Source: Copy + Ord> GrantQueue<Source> {
                 (entry.state, entry.active_at) = (State::Waiting, now);
             }
         });
+        let has_none = self.get_bank_totals(bank).reserved_bytes[0] == 0;
+        if has_party
+            && has_none
+            && !rank.is_deferred
+            && self.is_waiting(rank)
+            && !self.has_room(rank, Totals::default())
+        {
+            self.update_entry(rank, |entry| entry.state = State::Admitted(now));
+        }
     }
 
     /// Records that no sender offers the transfer any longer. What has arrived stays.
@@ -193,27 +216,58 @@ impl<Source: Copy + Ord> GrantQueue<Source> {
         }
     }
 
-    fn has_memory(&self, rank: Rank) -> bool {
-        let (limits, [small_bytes, large_bytes]) = (self.limits, self.totals.reserved_bytes);
-        let has_room = small_bytes + large_bytes < limits.memory_bytes;
+    fn get_bank_totals(&self, bank: BankId) -> Totals {
+        self.bank_totals.get(&bank).copied().unwrap_or_default()
+    }
+
+    /// Returns the bank that has reserved the most, if several of its transfers take over half of a limit.
+    fn find_largest_bank(&self) -> Option<(BankId, Totals)> {
+        let sum_bytes = |totals: &Totals| totals.reserved_bytes.iter().sum::<u64>();
+        let (&bank, &totals) = self
+            .bank_totals
+            .iter()
+            .max_by_key(|entry| sum_bytes(entry.1))?;
+        let limit_bytes = self.limits.memory_bytes.min(self.limits.held_bytes);
+        (totals.reserved_count > 1 && sum_bytes(&totals) > limit_bytes / 2)
+            .then_some((bank, totals))
+    }
+
+    /// Returns whether the transfer fits. What the `largest` bank holds delays only that bank.
+    fn has_memory(&self, rank: Rank, largest: Option<(BankId, Totals)>) -> bool {
+        let other = largest.filter(|(bank, _)| self.entries[&rank].bank != *bank);
+        self.has_room(
+            rank,
+            other.map_or_else(Totals::default, |(_, totals)| totals),
+        )
+    }
+
+    /// Returns whether the lane of `rank` is below its limits, without `excluded`.
+    fn has_room(&self, rank: Rank, excluded: Totals) -> bool {
+        let (limits, totals) = (self.limits, self.totals);
+        let [small_bytes, large_bytes] =
+            [0, 1].map(|lane| totals.reserved_bytes[lane] - excluded.reserved_bytes[lane]);
         match rank.is_deferred {
             true => {
                 large_bytes < limits.memory_bytes / 2
-                    || self.totals.large_count < limits.min_large_count
+                    || totals.large_count - excluded.large_count < limits.min_large_count
             }
             false => {
-                (has_room || small_bytes < limits.memory_bytes / 2)
-                    && self.totals.held_bytes < limits.held_bytes
+                (small_bytes + large_bytes < limits.memory_bytes
+                    || small_bytes < limits.memory_bytes / 2)
+                    && totals.held_bytes - excluded.held_bytes < limits.held_bytes
             }
         }
     }
 
     /// Returns whether data of the transfer has memory. Data without a grant takes memory that no other transfer waits for.
     pub(super) fn admit_data(&mut self, now: Timestamp, rank: Rank) -> bool {
-        if self.is_waiting(rank) && self.has_memory(rank) {
+        if self.is_waiting(rank)
+            && (self.has_room(rank, Totals::default())
+                || self.has_memory(rank, self.find_largest_bank()))
+        {
             self.update_entry(rank, |entry| entry.state = State::Admitted(now));
         }
-        self.entries.get(&rank).is_some_and(Entry::is_arriving)
+        self.is_arriving(rank)
     }
 
     /// Records that a prefix of `received_bytes` has arrived.
@@ -274,7 +328,18 @@ impl<Source: Copy + Ord> GrantQueue<Source> {
     ) -> Option<(Rank, u64)> {
         let ranks = self.candidates[class].range((start, std::ops::Bound::Unbounded));
         let window_bytes = self.limits.window_bytes - self.totals.outstanding_bytes;
-        let ranks = ranks.take_while(|&&rank| class.is_multiple_of(2) || self.has_memory(rank));
+        let largest = std::cell::LazyCell::new(|| self.find_largest_bank());
+        let has_room = |rank| {
+            self.has_room(rank, Totals::default())
+                || largest.is_some_and(|(_, totals)| self.has_room(rank, totals))
+        };
+        let ranks = (ranks.take_while(|&&rank| class.is_multiple_of(2) || has_room(rank))).filter(
+            |&&rank| {
+                class.is_multiple_of(2)
+                    || self.has_room(rank, Totals::default())
+                    || self.has_memory(rank, *largest)
+            },
+        );
         ranks.copied().find_map(|rank| {
             let source = self.sources.get(&self.entries[&rank].source);
             let source = source.copied().unwrap_or_default();
@@ -296,8 +361,8 @@ impl<Source: Copy + Ord> GrantQueue<Source> {
         let is_overdue = |entry: &Entry<Source>| match entry.state {
             State::Admitted(time) => now - time >= TURN_TIMEOUT,
             State::Slow => now - entry.active_at >= TURN_TIMEOUT,
-            State::Idle => entry.received_bytes > 0 && now - entry.active_at >= EVIDENCE_LIFETIME,
-            State::Waiting | State::Held => false,
+            State::Idle | State::Waiting => entry.received_bytes > 0,
+            State::Held => false,
         };
         let overdue = self.entries.iter().filter(|(_, entry)| is_overdue(entry));
         let mut overdue = Vec::from_iter(overdue.map(|(&rank, &entry)| (rank, entry)));
@@ -305,8 +370,13 @@ impl<Source: Copy + Ord> GrantQueue<Source> {
         let mut evicted_ranks = Vec::new();
         for (rank, entry) in overdue {
             let is_stalled = now - entry.active_at >= TURN_TIMEOUT;
-            if entry.state == State::Idle {
-                if self.totals.idle_bytes > self.limits.memory_bytes {
+            let bank_totals = self.get_bank_totals(entry.bank);
+            if matches!(entry.state, State::Idle | State::Waiting) {
+                let is_abandoned =
+                    entry.state == State::Idle && now - entry.active_at >= EVIDENCE_LIFETIME;
+                if (is_abandoned && self.totals.idle_bytes > self.limits.memory_bytes)
+                    || bank_totals.idle_bytes - entry.received_bytes > self.limits.memory_bytes
+                {
                     self.remove_entry(rank);
                     evicted_ranks.push(rank);
                 }
@@ -316,11 +386,17 @@ impl<Source: Copy + Ord> GrantQueue<Source> {
                     let source = self.sources.entry(entry.source).or_default();
                     source.distrusted_until = now + EVIDENCE_LIFETIME;
                 }
-            } else if self.totals.slow_bytes < MAX_SLOW_BYTES {
+            } else if self.totals.slow_bytes < MAX_SLOW_BYTES
+                && bank_totals.slow_bytes < MAX_SLOW_BYTES / 4
+            {
                 self.update_entry(rank, |entry| entry.state = State::Slow);
             }
         }
         evicted_ranks
+    }
+
+    pub(super) fn is_arriving(&self, rank: Rank) -> bool {
+        self.entries.get(&rank).is_some_and(Entry::is_arriving)
     }
 
     pub(super) fn is_waiting(&self, rank: Rank) -> bool {

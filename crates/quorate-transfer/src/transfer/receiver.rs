@@ -268,7 +268,8 @@ impl Receiver {
         let (previous_bytes, is_query) = (incoming.get_received_bytes(), range.data.is_empty());
         let mut is_misaligned = is_query && range.offset > previous_bytes;
         if let Stage::Arriving(assembly) = &mut incoming.stage {
-            queue.request_grant(now, rank, upstream.to_source(), range.size_bytes);
+            let bank = (id.bank, self.roster.get_bank_party(id.bank).is_some());
+            queue.request_grant(now, rank, upstream.to_source(), bank, range.size_bytes);
             if is_query {
             } else if queue.admit_data(now, rank) {
                 assembly.insert_range(range.offset, range.data.clone());
@@ -400,6 +401,20 @@ impl Receiver {
             self.next_sweep_at = context.now + REPORT_INTERVAL;
             self.arrival_rate.decay_peak();
             (0..self.queues.len()).for_each(|index| self.sweep_queue(context, index, &is_closed));
+            // No queue counts the ranges after a gap once their transfer has lost its memory.
+            for (&rank, transfer) in &mut self.transfers {
+                for purpose in [Purpose::Store, Purpose::Forward] {
+                    if let Some(Incoming {
+                        stage: Stage::Arriving(assembly),
+                        ..
+                    }) = transfer.get_incoming(purpose)
+                        && assembly.has_early_ranges()
+                        && !self.queues[select_queue(rank, purpose)].is_arriving(rank)
+                    {
+                        assembly.discard_early_ranges();
+                    }
+                }
+            }
             let expired =
                 (self.transfers.iter()).filter(|(_, entry)| entry.is_expired(context.now));
             for rank in Vec::from_iter(expired.map(|(&rank, _)| rank)) {

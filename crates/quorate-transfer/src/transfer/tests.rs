@@ -41,7 +41,8 @@ fn a_slow_link_carries_one_copy_of_each_bundle_in_order() {
         assert!(is_saturated(&network));
         assert!(network.count_replicated_transfers() as u64 >= count / 3);
         network.run_for(Duration::from_secs(6));
-        assert_eq!(network.nodes[10].stored_indices, Vec::from_iter(0..count));
+        assert_eq!(network.list_saved_transfers(), Vec::from_iter(0..count));
+        assert!((network.nodes.iter()).all(|node| node.stored_indices == Vec::from_iter(0..count)));
         assert_eq!(network.count_replicated_transfers() as u64, count);
         assert!(network.count_sent_copies(OWN_PARTY) < count as f64 + 0.5);
         assert!(!is_saturated(&network));

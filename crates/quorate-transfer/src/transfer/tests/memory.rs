@@ -12,6 +12,10 @@ const SMALL_LIMITS: TransferLimits = TransferLimits {
     guaranteed_bytes: 4 << 20,
     available_bytes: 0,
 };
+const NO_MEMORY: TransferLimits = TransferLimits {
+    guaranteed_bytes: 0,
+    available_bytes: 0,
+};
 const GATEWAY: PartyId = PartyId(5);
 
 /// Announces `range` to [`GATEWAY`], and returns whether it gets a grant at once.
@@ -78,13 +82,26 @@ fn clients_of_one_bank_get_grants_a_few_at_a_time() {
 
 #[test]
 fn receivers_without_memory_hold_back_a_sender_until_they_have_stored_its_bundles() {
-    const LIMIT_BYTES: u64 = 6 << 20;
+    measure_blocked_receivers(3 << 20);
+    assert!(measure_blocked_receivers(6 << 20) <= 6 << 20);
+}
+
+/// A known issue: each queue may exceed its part by one transfer.
+#[test]
+#[should_panic(expected = "peak_bytes=")]
+fn a_relay_stays_within_a_limit_of_a_few_bundles() {
+    let peak_bytes = measure_blocked_receivers(3 << 20);
+    assert!(peak_bytes <= 3 << 20, "peak_bytes={peak_bytes}");
+}
+
+/// Returns the highest peak memory of the receivers, whose disks are blocked for 13 s while a bank sends 30 inputs.
+fn measure_blocked_receivers(limit_bytes: u64) -> u64 {
     let mut network = Network::new(FAST_MBIT);
     for node in &mut network.nodes[1..] {
         node.is_disk_blocked = true;
         node.receiver.set_limits(TransferLimits {
-            available_bytes: LIMIT_BYTES,
-            ..SMALL_LIMITS
+            available_bytes: limit_bytes,
+            ..NO_MEMORY
         });
     }
     network.start_transfers(30);
@@ -95,9 +112,15 @@ fn receivers_without_memory_hold_back_a_sender_until_they_have_stored_its_bundle
     (network.nodes.iter_mut()).for_each(|node| node.is_disk_blocked = false);
     network.run_for(Duration::from_secs(3));
     assert_eq!(network.list_saved_transfers().len(), 30);
-    for node in &network.nodes[1..] {
-        assert!((LIMIT_BYTES / 2..=LIMIT_BYTES).contains(&node.peak_buffered_bytes));
-    }
+    let peaks = network.nodes[1..]
+        .iter()
+        .map(|node| node.peak_buffered_bytes);
+    assert!(
+        peaks
+            .clone()
+            .all(|size_bytes| size_bytes >= limit_bytes / 2)
+    );
+    peaks.max().unwrap()
 }
 
 #[test]
@@ -106,7 +129,7 @@ fn neighbours_without_memory_do_not_hold_up_a_bank() {
         let mut network = Network::new(bandwidth_mbit);
         for node in &mut network.nodes[1..=4] {
             node.is_disk_blocked = true;
-            node.receiver.set_limits(SMALL_LIMITS);
+            node.receiver.set_limits(NO_MEMORY);
         }
         network.start_transfers(10);
         network.run_for(Duration::from_secs(8));
@@ -161,30 +184,45 @@ fn frozen_senders_keep_the_memory_only_for_one_turn() {
 
 #[test]
 fn a_blocked_disk_at_the_own_party_does_not_delay_the_uploads_of_its_bank() {
-    for limit_bytes in [0, 6 << 20] {
-        let mut network = Network::new(FAST_MBIT);
-        network.nodes[0].is_disk_blocked = true;
-        network.nodes[0].receiver.set_limits(TransferLimits {
-            available_bytes: limit_bytes,
-            ..SMALL_LIMITS
-        });
-        for index in 0..20 {
-            network.send_from_client(index, build_upload(BANK.0, index));
-            assert!(
-                network.wait_until_saved(index) <= 400,
-                "limit_bytes={limit_bytes}, index={index}"
-            );
-        }
-        let max_bytes = limit_bytes.max(4 << 20);
-        assert!(network.nodes[0].peak_buffered_bytes <= max_bytes);
-        // A copy that the party has skipped can still be stored.
-        network.run_for(EVIDENCE_LIFETIME + TURN_TIMEOUT);
-        network.nodes[0].is_disk_blocked = false;
-        network.run_for(Duration::from_secs(1));
-        assert!(!network.nodes[0].stored_indices.contains(&19));
-        network.send_from_client(19, build_range(19));
-        assert!(network.nodes[0].stored_indices.contains(&19));
+    measure_blocked_disk(0);
+    assert!(measure_blocked_disk(3 << 20) <= (3 << 20) + 3 * build_range(19).size_bytes + 1);
+}
+
+/// A known issue: the queue of copies has a minimum size.
+#[test]
+#[should_panic(expected = "peak_bytes=")]
+fn a_party_without_memory_buffers_one_upload_and_one_copy() {
+    let peak_bytes = measure_blocked_disk(0);
+    assert!(
+        peak_bytes <= 3 * build_range(19).size_bytes + 1,
+        "peak_bytes={peak_bytes}"
+    );
+}
+
+/// Returns the peak memory of the own party, whose disk is blocked while its bank saves 20 inputs.
+fn measure_blocked_disk(limit_bytes: u64) -> u64 {
+    let mut network = Network::new(FAST_MBIT);
+    network.nodes[0].is_disk_blocked = true;
+    network.nodes[0].receiver.set_limits(TransferLimits {
+        available_bytes: limit_bytes,
+        ..NO_MEMORY
+    });
+    for index in 0..20 {
+        network.send_from_client(index, build_upload(BANK.0, index));
+        assert!(
+            network.wait_until_saved(index) <= 400,
+            "limit_bytes={limit_bytes}, index={index}"
+        );
     }
+    let peak_bytes = network.nodes[0].peak_buffered_bytes;
+    // A copy that the party has skipped can still be stored.
+    network.run_for(EVIDENCE_LIFETIME + TURN_TIMEOUT);
+    network.nodes[0].is_disk_blocked = false;
+    network.run_for(Duration::from_secs(1));
+    assert!(!network.nodes[0].stored_indices.contains(&19));
+    network.send_from_client(19, build_range(19));
+    assert!(network.nodes[0].stored_indices.contains(&19));
+    peak_bytes
 }
 
 #[test]
@@ -291,8 +329,8 @@ fn a_copy_to_store_waits_neither_for_uploads_nor_for_withdrawn_copies() {
 #[test]
 fn slow_banks_leave_the_memory_to_the_others() {
     let mut network = Network::new(FAST_MBIT);
-    network.nodes[5].receiver.set_limits(SMALL_LIMITS);
-    let mut offsets = [0; 12];
+    network.nodes[5].receiver.set_limits(NO_MEMORY);
+    let mut offsets = [0; 6];
     for _ in 0..10 {
         for (bank, offset) in (20..).zip(&mut offsets) {
             *offset = send_partial_copy(&mut network, (bank, bank.into()), *offset..*offset + 1);
@@ -376,5 +414,57 @@ fn the_inputs_of_many_banks_are_saved_in_the_order_of_their_jobs() {
             last_position as u64 <= (job + 4) * 33,
             "job {job} ends at input {last_position}"
         );
+    }
+}
+
+#[test]
+fn a_frozen_sender_blocks_no_other_bank() {
+    let mut network = Network::new(FAST_MBIT);
+    network.nodes[5].receiver.set_limits(NO_MEMORY);
+    let mut send_prefix = |bank, index| send_partial_copy(&mut network, (bank, index), 0..100);
+    assert_eq!([0, 1, 2].map(|index| send_prefix(0, index)), [100, 100, 0]);
+    assert_eq!(send_prefix(20, 20), 100);
+    assert!((1..PARTY_COUNT as u16).all(|bank| send_prefix(bank, 100 + u64::from(bank)) == 100));
+}
+
+#[test]
+fn the_large_copies_of_one_bank_block_no_other_bank() {
+    let mut network = Network::new(FAST_MBIT);
+    network.nodes[5].receiver.set_limits(NO_MEMORY);
+    let received_sizes = [(20, 0), (20, 1), (20, 2), (20, 3), (21, 4)].map(|(bank, index)| {
+        let mut range = build_range(index);
+        (range.id.bank, range.size_bytes) = (BankId(bank), 64 << 20);
+        network.send_to_party(GATEWAY, index, range);
+        network.get_status(index).received_bytes > 0
+    });
+    assert_eq!(received_sizes, [true, true, true, false, true]);
+}
+
+#[test]
+fn the_partial_copies_of_one_bank_are_bounded_although_it_keeps_asking() {
+    const PREFIX_BYTES: usize = 300_000;
+    let mut network = Network::new(FAST_MBIT);
+    network.nodes[5].receiver.set_limits(SMALL_LIMITS);
+    for index in 0..30 {
+        send_partial_copy(&mut network, (20, index), 0..PREFIX_BYTES);
+        for earlier in 0..index {
+            send_partial_copy(&mut network, (20, earlier), 0..0);
+        }
+        network.run_for(TURN_TIMEOUT + TURN_TIMEOUT / 10);
+    }
+    let size_bytes = network.nodes[5].receiver.get_buffered_bytes();
+    assert!(size_bytes <= 2 * 9 * PREFIX_BYTES as u64, "{size_bytes}");
+}
+
+/// A known issue: a grant occupies the window until its bytes arrive or its turn ends.
+#[test]
+#[should_panic(expected = "waits for the slow senders")]
+fn four_slow_senders_leave_a_grant_to_a_fifth() {
+    let mut network = Network::new(FAST_MBIT);
+    for bank in 20..25 {
+        let mut range = build_range(bank.into());
+        (range.id.bank, range.size_bytes) = (BankId(bank), 1 << 20);
+        let is_granted = announce_range(&mut network, bank.into(), range);
+        assert!(is_granted, "bank {bank} waits for the slow senders");
     }
 }

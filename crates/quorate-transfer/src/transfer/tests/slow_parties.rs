@@ -102,7 +102,13 @@ fn a_bank_at_10_mbit_sends_no_more_at_once_than_a_queue_of_100_ms_holds() {
 fn small_inputs_do_not_renew_an_ended_saturation() {
     let mut network = Network::new(1);
     network.start_transfers(1);
-    network.run_for(Duration::from_secs(8));
+    network.run_for(Duration::from_secs(2));
+    assert!(
+        network.nodes[0]
+            .receiver
+            .is_link_saturated(Timestamp(network.now_us))
+    );
+    network.run_for(Duration::from_secs(6));
     network.nodes[0].bandwidth_mbit = FAST_MBIT;
     for index in 1..5 {
         let bundle = BundleData {
