@@ -468,3 +468,16 @@ fn four_slow_senders_leave_a_grant_to_a_fifth() {
         assert!(is_granted, "bank {bank} waits for the slow senders");
     }
 }
+
+/// A known issue: only the transfers of the bank that holds the most are left out of the limit.
+#[test]
+#[should_panic(expected = "waits for the frozen senders")]
+fn two_frozen_senders_block_no_bank_without_a_party() {
+    let mut network = Network::new(FAST_MBIT);
+    network.nodes[5].receiver.set_limits(NO_MEMORY);
+    for (bank, index) in [(20, 0), (20, 1), (21, 2), (21, 3)] {
+        send_partial_copy(&mut network, (bank, index), 0..100);
+    }
+    let received_bytes = send_partial_copy(&mut network, (22, 4), 0..100);
+    assert_eq!(received_bytes, 100, "bank 22 waits for the frozen senders");
+}
