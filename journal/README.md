@@ -139,6 +139,8 @@ One file per design decision: the problem, the options, their measurements and w
 
 ## Interfaces
 
+- [A pipeline for exports](export-pipeline.md)
+- [Metric names](metric-names.md)
 - [Reading banks' files](files.md)
 - [Totals, units, signs and copies in a bank's file](ordinary-exports.md)
 - [Currencies and dates without lists of words](evidence-without-words.md)

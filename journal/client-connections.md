@@ -13,7 +13,7 @@ Three rules of release 0.5.0 answered a slow party with more load.
 
 ## Design
 
-A relay reaches every party, so one connection suffices, and further ones are only a hedge against a bad gateway. [The manual](../docs/transport.md#connections) has the rules.
+A relay reaches every party, so one connection suffices, and further ones are only a hedge against a bad gateway. [The manual](../docs/design/transport.md#connections) has the rules.
 
 - **Handshakes and connections have separate budgets.** A frozen party completes TCP handshakes, so only a TLS handshake shows that it runs. Waiting for a request's timeout would take 15 s per
   frozen party at 100 parties. The search therefore starts another handshake every 0.6 s, and keeps only the first that completes.

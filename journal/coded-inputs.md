@@ -3,7 +3,7 @@
 ## Problem
 
 Every party received, stored and expanded every input whole. At 250 banks that was 78% of the bytes of a job, and at 100 parties a bank uploaded 67 explicit shares, 21 MB.
-A report only adds its inputs, so they do not need degree t. [The manual](../docs/coded-inputs.md) has the rules; this page has the choices, the figures and what remains.
+A report only adds its inputs, so they do not need degree t. [The manual](../docs/design/coded-inputs.md) has the rules; this page has the choices, the figures and what remains.
 
 ## Figures
 
@@ -54,7 +54,7 @@ Counted bytes that a party receives per sum of 40,000 rows if all peers answer, 
 
 - **The stage** needs a new kind of segment that deals m both packed and with degree t, an opening with 34 lanes, exceptions in the integrity check, a variable that every algorithm retains, and sharing across the jobs of a set.
   I looked for a local way to pack m from ordinary masks. Their secrets are at the point 0 and a lane's is not, so there is none.
-- **The resharing** opens nothing, reuses the [resharing](../docs/resharing.md) and the store of reshared inputs, and also moves a coded input to new parties. The engine and the circuits are unchanged.
+- **The resharing** opens nothing, reuses the [resharing](../docs/design/resharing.md) and the store of reshared inputs, and also moves a coded input to new parties. The engine and the circuits are unchanged.
 - **My wrong guess** was that it could serve both modes. At 11 parties a quorum need have only 3 of a sharing's 7 holders, and a recovery takes 4. With PRSS the opened value is public instead, and d peers suffice.
 - Labelling m with the sum's inputs, and not with the plan, lets a tentative plan open it. Two sums that differ in one late bank have independent masks.
 

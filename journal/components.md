@@ -9,7 +9,7 @@ mutable boolean. The client and the transport depended on the whole state machin
 
 ## The cut
 
-[Architecture](../docs/architecture.md#inside-a-party) describes the result.
+[Architecture](../docs/design/architecture.md#inside-a-party) describes the result.
 
 | change | commits |
 | --- | --- |

@@ -4,7 +4,7 @@
 
 Prepared masks and dealt segments are made before a job's plan is known, and only the registers tied them to one plan.
 After all disks were restored, a series closed again with other inputs, and one party got the XOR of all totals. Cancelling the
-jobs did not help, because they close before anyone can cancel them. [docs/continuity.md](../docs/continuity.md) has the chosen rule.
+jobs did not help, because they close before anyone can cancel them. [docs/design/continuity.md](../docs/design/continuity.md) has the chosen rule.
 
 ## Options
 

@@ -11,7 +11,7 @@ A count by message type at 31 parties gave 112 MB of corrections, 30 MB of openi
 | --- | --- |
 | fewer parties deal | [Reverted](overload.md#fewer-dealers-built-and-reverted). It saves at most a third. |
 | the number of dealers in the segment's ID | Not built. Parties with different views would deal different segments, and one failure too many would discard them all. |
-| **[parts](../docs/dealing.md#parts) of one dealing** | Nothing that was dealt is lost, parties need not agree before the claim, and the claim keeps its format. |
+| **[parts](../docs/design/dealing.md#parts) of one dealing** | Nothing that was dealt is lost, parties need not agree before the claim, and the claim keeps its format. |
 
 Each part has its own streams, and is extracted with the claim's one set of d dealers. At least d-t of them are honest, and any d-t columns of the
 matrix are invertible. The register still admits one claim per segment. This argument is model-labelled, by the model that wrote the code.
@@ -21,7 +21,7 @@ A claim now depends on 93 of 100 dealers instead of 67. One failed dealer is the
 ## Measurements
 
 A quiet EPYC machine with 32 threads. `hundred --variants healthy` ran alternately, three times each. The later version also
-[filters first](../docs/filter-first.md) and has another memory budget, so its times are not due to the parts alone. By count, the parts alone
+[filters first](../docs/design/filter-first.md) and has another memory budget, so its times are not due to the parts alone. By count, the parts alone
 save 42% of the dealt bytes at 31 parties, and 43% at 100.
 
 | | `e289a75` | with parts |

@@ -26,7 +26,7 @@ and however far. A model checked every place against that rule by reading the co
 | `inputs/share_repair/holders` | declares a share lost | all but t peers have decoded the header, and say that they lack their share | holds |
 | `runs/lost_programs` | fails a job | the program is lost, and 2t+1 parties have no result of the job or of any possible report | holds |
 | `directory/list_changes`, `archiving` | fails a job or a request | its list or record is lost, as above | holds |
-| `runs/result_holders` | declares an archived result lost | three rounds in which too few parties can have a copy; an unresponsive party can | [fixed](../docs/stored-results.md#repair); was t+1 lacking peers that answered first |
+| `runs/result_holders` | declares an archived result lost | three rounds in which too few parties can have a copy; an unresponsive party can | [fixed](../docs/design/stored-results.md#repair); was t+1 lacking peers that answered first |
 | `preparation` | replaces a preparation | its dealers are gone. It can be dealt again, so a wrong verdict costs only time | holds |
 
 The simulator's `retention` checker compares every deletion of a run with what its released jobs need, and `tests/long_absences.rs` runs long

@@ -122,7 +122,7 @@ A bank's client reads from its own party, without latency. `job result` fetches 
 ## Kernels
 
 `scripts/measure.py kernels` at commit `a235614`, on one core, with n=11, t=3 and operands in the cache, at each
-[SIMD level](../docs/kernels.md) that the processor supports. PRSS counts AES output, the matrix product counts
+[SIMD level](../docs/design/kernels.md) that the processor supports. PRSS counts AES output, the matrix product counts
 multiplications, and the others count one operand.
 
 | GB/s | `avx2-vaes` | `avx2` | `portable` |
@@ -153,7 +153,7 @@ Bytes and CPU time are totals per party, from the job's creation on.
 | 64 | 9.00 | 6.5, 0.6, 4.4 | 6.29 | 150 | 15.8 | 3.81 | 318 | |
 | 100 | 13.9 | 6.3, 0.7, 10.2 | 7.17 | 189 | 24.3 | 4.99 | 389 | 250 MB received: met |
 
-A job usually takes [26 to 30 rounds](../docs/filter-first.md#stages) from 14 parties on.
+A job usually takes [26 to 30 rounds](../docs/design/filter-first.md#stages) from 14 parties on.
 
 ## Larger loads on one machine
 
@@ -178,7 +178,7 @@ All banks start at once, and their clients share those cores. The wait counts fr
 | 1,500 | 16.3 (14.8 to 16.8) | 2.4, 6.3, 12.0 | 2.18 | 548 | 19.7 | 364 | 1.5 GB: met |
 
 A further bank costs each party about 0.36 MB of traffic and 12 ms of CPU time per job, and 0.33 MB of disk until the job is archived.
-The parties [add up the inputs](../docs/jobs.md#closing-and-the-plan) as they arrive, so the job time hardly grows.
+The parties [add up the inputs](../docs/design/jobs.md#closing-and-the-plan) as they arrive, so the job time hardly grows.
 
 These are **single runs on a busy host**. Commit `81af19bf` saves an input in fewer hops. Thirty jobs of 250 banks, whose target is 45 s, were not measured.
 
@@ -192,7 +192,7 @@ These are **single runs on a busy host**. Commit `81af19bf` saves an input in fe
 ## Many rows
 
 `quorate-bench hourly --jobs 1 --counterparties N --seed 7` with 11 parties, on a machine with 32 cores. These are **single runs on a busy host**.
-Above 600,000 rows the job runs [in chunks](../docs/chunked-filter.md).
+Above 600,000 rows the job runs [in chunks](../docs/design/chunked-filter.md).
 
 | rows | wait, s | floors: hops, bytes, CPU, s | job time, s | received, MB | CPU, s | peak memory, MB | target |
 | --- | --- | --- | --- | --- | --- | --- | --- |

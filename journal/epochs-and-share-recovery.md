@@ -74,7 +74,7 @@ which keeps t+1 holders in the next quorum. The job would then start from its in
 - Two of the first 1,500 seeds never ended. With t=1, an input was saved at 3 parties, one lost its
   disk and another became unresponsive for good, which leaves t shares. No Shamir sharing survives
   that; a PRSS bundle does, because one copy is enough. The dealt seeds now keep damaged and
-  permanently absent parties at t together, and `docs/dealing.md` states the limit.
+  permanently absent parties at t together, and `docs/design/dealing.md` states the limit.
 - Two of 6,000 seeds missed P3's factor of 3, at 3.6 and 3.2, both with a committee of 2t+1. A standby
   had no segment, and the member that it replaced was a dealer: a dead one forced an epoch change of
   about 12 hops, and a slow one had to be waited for. Dealing during the decision of the base did not

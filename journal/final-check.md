@@ -72,7 +72,7 @@ client now prefers the answers that name a quorum. A unit test covers it.
 **2. A moving job showed 5 or 6 members for seconds.** Suspected members were left out although the
 job depended on them. Commit `2386236` fixed that independently while the first runs were in progress.
 One status of 6 remained afterwards, 0.2 s after four parties failed, before the standbys had joined.
-That is a real vacancy, and [protocol.md](../docs/protocol.md) now says so. The check still reports it.
+That is a real vacancy, and [protocol.md](../docs/design/protocol.md) now says so. The check still reports it.
 
 **3. With a committee of 7, handoffs occur without an injected fault.** At a load average of 138, 23
 of 30 overlapping jobs had one or two. At `nice -n -10` none of 60 had any, so the host had probably
@@ -178,7 +178,7 @@ driver's mistake about deletion after a restart, below.
 
 **1. Bundles outlive their job.** They are removed up to a minute after the job's deletion. A restarted party keeps
 the blobs that are unused at its first sweep until the latest deadline of the open jobs, because it cannot tell them from
-uploads that it has acknowledged. Deleting them earlier could lose a saved input, so only [jobs.md](../docs/jobs.md)
+uploads that it has acknowledged. Deleting them earlier could lose a saved input, so only [jobs.md](../docs/design/jobs.md)
 changed. The driver's long-lived jobs now have deadlines that pass before it counts the blobs.
 
 **2. `--safe-to-stop` can keep failing while banks submit continuously.** A command exits once a quorum has its

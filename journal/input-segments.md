@@ -16,7 +16,7 @@ The guess was that storage and signatures were most of it. The masks are, and on
 
 ## Design
 
-[The manual](../docs/storage.md#blobs) has the rules. These are the reasons.
+[The manual](../docs/design/storage.md#blobs) has the rules. These are the reasons.
 
 - **Only uploaded inputs share files.** Lists and records stay for up to a year. One of them per segment would keep it as a sparse file, which `tar` expands. Compaction would avoid
   that, but a blob that moves can escape a backup that copies a running party. For the same reason a repeated write keeps the first copy.

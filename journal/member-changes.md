@@ -1,6 +1,6 @@
 # Changing the members that hold no shares
 
-[The manual](../docs/members.md) has the procedures, and [the roster](../docs/roster.md#the-chain) the mechanism.
+[The manual](../docs/members.md) has the procedures, and [the roster](../docs/design/roster.md#the-chain) the mechanism.
 
 ## Problem
 

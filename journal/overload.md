@@ -122,7 +122,7 @@ These are single runs of a development build on a busy host, before the change a
 ## Pauses of whole processes
 
 The simulator has one cause of the further bytes on a disturbed host. A job of 1,000 rows at 16 parties deals 34.2 MB, also if every task takes up to 0.3 s.
-If each process also pauses for up to 1 s, about a third of the time, it deals 40.7 MB. The first parts are the same, and the other 19% are all [further parts](../docs/dealing.md#parts).
+If each process also pauses for up to 1 s, about a third of the time, it deals 40.7 MB. The first parts are the same, and the other 19% are all [further parts](../docs/design/dealing.md#parts).
 
 Until it resumes, a paused dealer looks like a failed one. Saving those bytes means waiting for it, which makes a failure cost that much longer.
 `pauses_of_all_parties_add_no_dealt_bytes` is the expected failure. It has no packed preparation, which 31 parties can also repeat.

@@ -4,7 +4,7 @@
 
 The promise checkers see histories, and a history cannot show P5. So the code was reviewed against it.
 The review is model-labelled: a model that wrote none of the code read it, and no cryptographer has.
-[The manual](../docs/privacy.md) has the arguments that hold today.
+[The manual](../docs/design/privacy.md) has the arguments that hold today.
 
 ## Method
 

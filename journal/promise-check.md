@@ -8,7 +8,7 @@ This check was written from the promises, separately from the product.
 
 ## Method
 
-`quorate-bench chaos` records the clients' history under random faults; [testing.md](../docs/testing.md)
+`quorate-bench chaos` records the clients' history under random faults; [testing.md](../docs/design/testing.md)
 describes it. Two shell sessions of about 60 commands in all covered the rest of the command line, on
 11 parties with 20-150 ms links, once with a committee of 11 and once of 8.
 
@@ -180,7 +180,7 @@ After a power loss, the last of 30 reports at 11 parties ended 27 to 37 s after 
 Not checked here: P5, the reuse of masks, corrupted memory, report sets, HTTP and Python.
 
 **8. One slow dealer paced every job.** With 3 of 16 parties down and one at 10 Mbit/s, four reports took up to 26.6 s on one machine, against 5.0 s.
-The 13 responsive parties were exactly the dealers of two [parts](../docs/dealing.md#parts), so a claim needed the slow one or a third part. Each peer's third part counted as
+The 13 responsive parties were exactly the dealers of two [parts](../docs/design/dealing.md#parts), so a claim needed the slow one or a third part. Each peer's third part counted as
 progress and restarted the others' timers, so the parties dealt it one after another, over 15 s. The first guess, that the slow dealer's corrections restarted them,
 was dropped on reading the code. Every later segment then waited again.
 

@@ -19,7 +19,7 @@ The last one was built, and the first for stored inputs. The other costs are cou
 
 GKR needs no inverses, so a lookup costs time but no bytes. Each limb can then take two lookups, of itself and of its distance from its
 maximum, and one table serves all ranges of an input. With a table per range, 256 arrays of 16,384 elements would have exceeded the limit of a bundle.
-[The manual](../docs/range-proofs.md) has the method and the measured times.
+[The manual](../docs/design/range-proofs.md) has the method and the measured times.
 
 The price is the client's time: it runs the sumchecks, and then the verifier of t+1 parties. With PRSS that expands 4 x 120 keystreams
 instead of 165. The arithmetic is scalar and uses one core. Neither was optimized, since it precedes the job.

@@ -4,7 +4,7 @@
 
 Clients talk only to the latest roster epoch, and the old one erases its shares. Every stored result therefore has to become a sharing of the new parties: up to 270,000 of them,
 with any 2t+1 old and any 2t'+1 new parties. Sharing each share and interpolating is the easy part. The new shares fit together only if all new parties combine the same dealings of the same dealers,
-and a dealer can stop for good halfway. [Resharing](../docs/resharing.md) has the chosen rules. Unless a row names a test, the alternatives below were compared only on paper.
+and a dealer can stop for good halfway. [Resharing](../docs/design/resharing.md) has the chosen rules. Unless a row names a test, the alternatives below were compared only on paper.
 
 ## Agreeing on the dealings of a result
 

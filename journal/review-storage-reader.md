@@ -18,7 +18,7 @@ Reading `storage/`, `content/`, `inventory.rs` and `directory/needs.rs` found no
 | Full volumes during 24 submissions, then a kill of all parties | 10 saved, 14 with exit status 3 | All 8 jobs were right once there was space. |
 | Replaced, cancelled and archived inputs in a segment that an open job keeps, then rolling wipes by `--safe-to-stop` | 20 blobs per party | No file had their bytes afterwards. |
 
-A party that was killed during those deletions kept 14 of the 20 blobs. That is the [documented pin](../docs/retention.md#deletion) until the latest deadline of its open jobs, here two hours.
+A party that was killed during those deletions kept 14 of the 20 blobs. That is the [documented pin](../docs/design/retention.md#deletion) until the latest deadline of its open jobs, here two hours.
 The power-loss model that intercepts system calls lacks `link`, and so fails on this release. `an_archived_result_is_restored_from_its_links` now restores a real link at real processes.
 
 Two suspicions were wrong:

@@ -1,6 +1,6 @@
 # Changing the parties in one process
 
-[The manual](../docs/epochs.md) has the steps, and [sealing an epoch](roster-seal.md) the model-checked rules behind them.
+[The manual](../docs/design/epochs.md) has the steps, and [sealing an epoch](roster-seal.md) the model-checked rules behind them.
 
 ## Decisions
 

@@ -22,7 +22,7 @@ that sign a receipt check that these tags form a sharing, and every party checks
 share fails takes no part in that stage, and catches up like a slow one.
 
 One hash of 48 bits is not enough. A client can send n arbitrary shares, and then look for any t+2 whose tags happen to
-agree: there are up to 2^100 such sets. Four hashes leave 2^-92 per attempt. [The manual](../docs/privacy.md#crafted-inputs) has the current argument.
+agree: there are up to 2^100 such sets. Four hashes leave 2^-92 per attempt. [The manual](../docs/design/privacy.md#crafted-inputs) has the current argument.
 
 ## Inputs without a proof
 

@@ -1,6 +1,6 @@
 # Which coalition must not know which permutation
 
-The permutations first came from the banks' inputs. [With dealers](#with-dealers) says what changed, and [the manual](../docs/privacy.md#the-shuffle) has the current argument.
+The permutations first came from the banks' inputs. [With dealers](#with-dealers) says what changed, and [the manual](../docs/design/privacy.md#the-shuffle) has the current argument.
 
 ## Problem
 

@@ -8,7 +8,7 @@ One conflicting endorsement discarded the randomness of all jobs. And 1,000 open
 
 ## Design
 
-[The manual](../docs/spool.md) has the rules. The choices behind them:
+[The manual](../docs/design/spool.md) has the rules. The choices behind them:
 
 | question | chosen | rejected |
 | --- | --- | --- |

@@ -2,7 +2,7 @@
 
 In 92075ae a client sent its bundle to every party. With one bank at 10 Mbit/s one job took 28.8 s against 4.3 s, and with
 three jobs every submission of that bank timed out. [Ring inputs](ring-inputs.md) cut a bundle to 344 kB, of which 24 kB are
-sealed seeds. Thirty of them take 8.3 s as one copy each, and 83 s as ten. `docs/jobs.md` describes the result.
+sealed seeds. Thirty of them take 8.3 s as one copy each, and 83 s as ten. `docs/design/jobs.md` describes the result.
 
 Most times below are single runs of the optimized development build on a 32-core machine with a load average of 8 to 90.
 They locate bottlenecks, and are not the manual's figures. "TCP" is real TCP with BBR on the loopback of a private network

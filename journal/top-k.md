@@ -4,7 +4,7 @@
 
 The parties must find the 200 largest of 40,000 keys and learn nothing about them. Comparisons may be
 revealed once the rows are in secret, uniformly random order, and each adaptive stage then costs about
-4 rounds. Unless stated, figures are from `print_simulated_costs` (see `docs/report.md`): 2,000 random
+4 rounds. Unless stated, figures are from `print_simulated_costs` (see `docs/design/report.md`): 2,000 random
 runs of the compiled stages, 11 banks, t=3.
 
 ## Each option by itself

@@ -1,7 +1,7 @@
 # Uploads that the receivers schedule
 
 In 0.5.0 senders pushed, and answered slowness with further connections and copies. On [separate machines](where-the-time-goes.md), 30 jobs with one bank at 10 Mbit/s
-took 15 to 31 s where the links need 9.1, 250 banks took 211 s, and a bare quorum of 67 collapsed. [The manual](../docs/uploads.md) has the rules that replaced that.
+took 15 to 31 s where the links need 9.1, 250 banks took 211 s, and a bare quorum of 67 collapsed. [The manual](../docs/design/uploads.md) has the rules that replaced that.
 
 "Shared host" below is a machine of 32 cores with a load average of 50 to 110, and the optimized development build. Its single runs locate causes, and are not the manual's figures.
 
@@ -16,7 +16,7 @@ Each offers the same submissions two per bank at a time, and then all at once. T
 | memory by role, and no abandoned entries | 20; 44 saved | 17.0; 17.6 |
 | a gateway is left only on silence or a stall | 31; 2 saved | 13.0; 16.8 |
 | both | 22; 18 saved | 14.3; 23.8 |
-| the scheduler, with [one gateway per client](../docs/transport.md#connections) | 13.4; 15.5 | |
+| the scheduler, with [one gateway per client](../docs/design/transport.md#connections) | 13.4; 15.5 | |
 
 Neither fix has a gain above the noise. Clients that timed out for lack of CPU time still dialed every party.
 

@@ -85,3 +85,79 @@ These were measured on the same kind of machines before the trace existed, once 
 One host hid the slow bank's tail and misattributed the collapse under many banks, and it is too loaded to time anything. With uploads that the receivers schedule, and
 preparations on disk: what do the faults, 300 jobs, and 250 and 1,500 banks take, with full and with coded inputs, and what is the limit then? That needs the 12 machines
 from above, and 24 more for the banks while those run. Whether 100 parties still collapse, also with 33 down, needs 101 machines of 2 cores.
+
+## After the scheduler, the spool and coded inputs
+
+Commit `4a50ba3c`, driven by `quorate-bench hosts`, on new machines of the same kind. Its banks hold 30 to 90% of the rows, and its fault schedules follow the same rules
+with other draws. At 11 parties every result was right, and no submission failed. The limits with coded inputs are counted: a party receives 0.127 MB per further bank and job.
+
+| run | wait, s | 0.5.0, s | limit, s | inputs saved: half / 90% / last bank | results stored: half / 90% / last party |
+| --- | --- | --- | --- | --- | --- |
+| 30 jobs | 5.0, 5.3 | 5.0 on these machines | 2.6 | 1.8 / 2.0 / 2.1 | 4.9 / 4.9 / 4.9 |
+| one bank at 10 Mbit/s | 15.2, 14.7 | 16.6, 18.3 | 9.1 | 1.7 / 1.9 / **13.4** | 15.1 / 15.1 / 15.1 |
+| **all faults, five schedules** | **16.3, 19.8, 28.0, 18.0, 15.9** | 14.3, 15.8, 45.0 | 9.1 | 2.9 / 5.5 / **14.4** | 16.1 / 16.1 / 16.1 |
+| 300 jobs, 50 s ahead | 61 | 83 | 21 | 23 / 33 / 47 | 61 / 61 / 61 |
+| 250 banks, a process per job, coded | **21.7** | 211 | 11 | 15.1 / 16.6 / 19.2 | 21.6 / 21.6 / 22.2 |
+| 1,500 banks, a manifest each, coded | 139 | 233, paced | 49 | 104 / 130 / 136 | 138 / 138 / 138 |
+| 100 parties, coded | **2 of 30 jobs after 157 s** | 251 | | 64 / 90 / unfinished | |
+| the same, 33 down | **1 of 30 jobs after 220 s** | no result | | 132 / 152 / 186 | |
+
+| run | until 90% of the banks had saved: % of cores, event loop, disk, sending; Mbit/s in | afterwards | seconds per job from its start |
+| --- | --- | --- | --- |
+| 30 jobs | 23, 31, 65, 27; 464 | 28, 27, 23, 10; 399 | pieces 2.21, computing 0.26, inputs 0.13 |
+| all faults | 8, 11, 24, 11; 151 | 9, 13, 11, 15; 225 | pieces 1.43, standby 0.58, computing 0.15 |
+| 300 jobs | 28, 47, 43, 46; 480 | 32, 39, 23, 30; 492 | pieces 4.05, memory 3.02, randomness 1.86, computing 0.91 |
+| 250 banks | 25, **56**, 63, 41; 476 | 22, 34, 21, 12; 318 | pieces 1.95, computing 0.67, inputs 0.42 |
+| 1,500 banks | 25, **60**, 47, 41; 372 | 14, 37, 23, 9; 137 | pieces 2.51, computing 1.31, inputs 0.71 |
+| 100 parties | 33, 53, 12, 49; 128 | 35, 53, 6, 63; 166 | pieces 16.0, inputs 7.8, computing 4.8, randomness 4.1 |
+| 33 down | 35, 50, 6, 21; 86 | 25, 29, 2, 8; 78 | **memory 52.5**, inputs 4.1, pieces 3.5 |
+
+**No default selects coded inputs yet.** Each step alone, at 250 banks, once each:
+
+| commit | change | wait, s |
+| --- | --- | --- |
+| `310266d3` | | 211 |
+| `d0f4041e`, built without link-time optimization | the scheduler and the clients' connection rules, with full inputs; the links are full | 39 |
+| `767274ba` | coded inputs that every party still receives whole; with a manifest per bank | 51; 42 |
+| `4a50ba3c` | the gateway cuts them into pieces, and further work on the scheduler | 21.7 |
+
+### What stands in the way
+
+**The slow bank, the customer's own case, has not improved.** The counters of its host's interface show why, in both runs without other faults:
+
+| interval | its link in, Mbit/s | out |
+| --- | --- | --- |
+| the 20 s of lead time | **10, saturated** | 1 to 10, with 4 to 117 retransmissions per 1.5 s |
+| the first 4 s of the submissions | **10, saturated** | 2 to 5 |
+| the next 9 s | 2 to 7 | 8 to 10.7 |
+
+The peers fill its downlink as soon as the jobs exist, by their timing with the jobs' preparations, which it cannot use in time. Its uploads reach the link's rate only once that
+downlink has drained. Its log has 117 lost connections and 37 changes of relay in the five hours with faults, and it joins 90 running jobs. So the next steps are:
+
+1. Send a party that is known to be slow nothing that it has not asked for, **before** its bank submits. That is 4 s of the 6 above the limit. Today its link counts as reserved only from the first upload on.
+2. Find what the 2 to 7 Mbit/s toward it are during its uploads. They cost about 1.5 s.
+3. With a kill and freezes, 90% of the banks need 4.4 to 8.2 s, against 2.2 to 3.7 s in 0.5.0. A bank seems to wait longer for its own frozen party.
+
+An MTU of 60,000 makes one packet 48 ms of that link, which may exaggerate all of this.
+
+**A slow host can be as bad as a slow link.** At `d0f4041e`, on a cluster whose first host was about 1.5 times as slow, 30 jobs without faults took 10.8, 12.8 and 10.2 s, all waiting for that
+host's bank. Minutes later, with the earlier driver, they took 5.8 and 7.2 s, and 6.8 and 6.4 s with 0.5.0. That party received 430 Mbit/s of jobs while its own inputs were unsaved. Five schedules with faults took 19 to 26 s there.
+This was not repeated on the later commit. A wrong guess: that the code had become 50% more expensive. That build had `lto = "off"`, which also turns off the inlining within a crate.
+
+**Thirty jobs still do not overlap with their uploads.** The inputs take 2 s and the jobs 2.9 s, both at about 450 Mbit/s.
+
+**Many banks are limited by the event loop and the link together.** The loop is busy for 60% of the time at the median party and for 71% at the busiest, while the link carries 372 Mbit/s.
+That is 1.7 ms of the loop per input. Receipts are still signed on it.
+
+**Of 300 jobs, the last is prepared 59 s after the submissions begin.** At about 2.3 preparations per second, 50 s of lead time cover fewer than half, so the spool's gain needs a longer lead time or cheaper preparations.
+
+### A hundred parties
+
+One run each, with 2 cores per party, coded inputs and 60 s of lead time. The driver's time limit ended both runs, so **no result of them was compared** with the expected one.
+
+- With all parties, the preparations ended only about 122 s after the submissions began, and competed with them. After 157 s, 20 jobs still lacked 1 to 5 of their 100 inputs.
+  Some submissions had probably timed out, which was not verified. The median bank needed 64 s, against 47 s in 0.5.0.
+- With 33 down, all 3,000 inputs were saved, but at 16 per second, with no resource of the median party above 50%. The jobs got their inputs together instead of one by one.
+  No party had prepared them all. From 187 s on, each party ran 1 to 4 jobs and the others waited for memory. A bare quorum advances only the jobs that all its parties have admitted.
+
+The next questions need no separate machines: what a coded input waits for at a bare quorum, and how much memory a dealt job reserves at 100 parties.

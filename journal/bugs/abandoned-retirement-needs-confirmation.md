@@ -7,7 +7,7 @@ It erased its intact store at once if the change removed it, and otherwise once 
 
 **Cause.** A certificate proves that a retirement once happened. Each guard asked whether something contradicted it, and a party that is alone sees no contradiction.
 
-**Fix.** The party needs evidence that a restore would have undone. Only the old parties were restored, so only they [confirm](../../docs/epochs.md#abandoned-changes): by their own nonce decisions, or by
+**Fix.** The party needs evidence that a restore would have undone. Only the old parties were restored, so only they [confirm](../../docs/design/epochs.md#abandoned-changes): by their own nonce decisions, or by
 a confirmation that they have fetched. An answer has only the sender's own confirmations, on a new connection. A signer now stores the nonce decisions before it signs, so every signer with its disk can confirm,
 and one that lacks them knows that it was restored. The signers are a quorum and stay, whatever the others do. A start opens an intact store that only `roster.toml` has retired.
 

@@ -10,7 +10,7 @@ before the previous retirement. All parties signed that change, which proves the
 Three smaller causes had the same effect. A party proposed no roster value while the register had any vote, even an empty one. A promise of the highest round had no successor.
 A bank's client took one party's word that its slot was closed.
 
-**Fix.** A [claimed value](../../docs/registers.md#claimed-values) counts once the party has verified it, or has t+1 witnesses. A party signs a change of the parties only after it
+**Fix.** A [claimed value](../../docs/design/registers.md#claimed-values) counts once the party has verified it, or has t+1 witnesses. A party signs a change of the parties only after it
 knows the previous retirement. It proposes unless it has a value itself. Rounds have a limit that rises with time. A client needs t+1 answers for a closed, empty slot.
 The model got the restricted votes first. It shows that a sync must not count a peer whose acceptance is deferred.
 The first version still gave two decisions in one of 400 random runs, at three parties. A sync now adopts the promise of a deferred vote, and counts witnesses again as soon as it finds a damaged peer. 4,000 runs then passed.

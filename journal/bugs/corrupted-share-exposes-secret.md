@@ -21,7 +21,7 @@ before the stage's check stopped the attempt. In the simulator, one flipped bit 
 
 ## Fix
 
-The [tag](../../docs/evaluation.md#tags) is the stage's integrity check, restricted to one round and folded into one opening of degree 2t. Check A needs
+The [tag](../../docs/design/evaluation.md#tags) is the stage's integrity check, restricted to one round and folded into one opening of degree 2t. Check A needs
 all shares of a polynomial of degree t, which a coded layer never brings together. Multiplying them by a public sharing of zero turns it
 into a value that must be zero. The tag is appended to the shares, so no message changed. A party that gets a wrong value sends nothing that follows from it.
 

@@ -7,7 +7,7 @@ ways: an unproven acceptance of each ballot made the others start the next one, 
 
 **Cause.** Every party promised the highest ballot that it had heard of, without limit.
 
-**Fix.** After n+8 promises, a register [rotates](../../docs/registers.md#voting): the wall time determines the ballot and its owner. A forged round cannot exceed the
+**Fix.** After n+8 promises, a register [rotates](../../docs/design/registers.md#voting): the wall time determines the ballot and its owner. A forged round cannot exceed the
 limit that rises with that time, so the next scheduled ballot passes it. Peers' votes postpone the timer by at most 25 s.
 Safety needs only that a party may promise a ballot that its owner has not started. The model got that step first.
 

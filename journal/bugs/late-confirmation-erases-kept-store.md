@@ -2,7 +2,7 @@
 
 **Found by** a model reading the rules of the erasure.
 
-**How it showed.** A party that had missed a change joined the new epoch without a [confirmation](../../docs/epochs.md#abandoned-changes), and repaired one of two results. A signer then returned, and the party erased its old store, with its share of the missing result.
+**How it showed.** A party that had missed a change joined the new epoch without a [confirmation](../../docs/design/epochs.md#abandoned-changes), and repaired one of two results. A signer then returned, and the party erased its old store, with its share of the missing result.
 
 **Cause.** The confirmation repeated the first attempt, which counts a later store with any result as a replacement.
 

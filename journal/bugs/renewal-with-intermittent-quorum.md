@@ -5,7 +5,7 @@
 **Symptom.** Six of nine running parties had restarted before the job's shuffle was certified. They took over from a checkpoint, and then the job
 did not advance for 5 minutes. The test's gate lets half of the parties send at a time. Slowing each of its link changes by 50 or 100 ms repeated the stall.
 
-**Cause.** Only three parties still held the [continuity value](../../docs/continuity.md), so it needed a renewal, and without a value a party
+**Cause.** Only three parties still held the [continuity value](../../docs/design/continuity.md), so it needed a renewal, and without a value a party
 gets no preparation. The renewal waited for 2 s of uninterrupted contact with a quorum, and each tick without one reset that timer. With
 peers that were silent for 0.4 s now and then, it never expired, although messages got through and layers could open. Release 0.2.0 has the same rule.
 

@@ -12,7 +12,7 @@ multiples of their shares of other banks' values. The inputs are saved, so they 
 | option | outcome |
 | --- | --- |
 | Refuse them. | It loses saved inputs. |
-| The first layer's [tag](../../docs/evaluation.md#tags) covers the degree. | Too late: that layer's shares can be products already. |
+| The first layer's [tag](../../docs/design/evaluation.md#tags) covers the degree. | Too late: that layer's shares can be products already. |
 | A layer or a stage before the first one. | It renumbers the layers of stored snapshots. |
 | Every party publishes a masked hash. | The mask must be dealt and agreed, and a later party needs the certificate. |
 | **Each party checks the input with 2t others.** | Chosen. Pairwise pads replace the mask, so nothing is agreed or stored. |

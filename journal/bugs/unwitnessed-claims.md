@@ -8,7 +8,7 @@ this party never repaired the result. It could decide an approved change, even a
 
 **Cause.** These values are as plausible as true ones. An input's record has no signature, readiness leaves no evidence, and no signature shows which of two legitimate values was chosen.
 
-**Fix.** The party [asks the others](../../docs/registers.md#claimed-values). It believes t+1 decisions, or 2t+1 acceptances. With fewer witnesses it believes a plausible
+**Fix.** The party [asks the others](../../docs/design/registers.md#claimed-values). It believes t+1 decisions, or 2t+1 acceptances. With fewer witnesses it believes a plausible
 value only if the parties without it are not enough for a sync. That is the sync's own intersection argument, so a true decision is never refuted, and a lone acceptance only
 when the others can vote without its holder. The rule needs no new stored data, so it also covers the values of earlier releases.
 A party copies the endorsement of a change only after the marker that excludes its withdrawal. In the first position of a slot, it admits no confirmation, and compares an end with the one that it derives.

@@ -26,7 +26,7 @@ optimized development profile. No submission failed, and all results were correc
 - In the fourth run, 9,659 events were queued at one party. The displacement runs in a tick, which waits for the queued events. That led to the last change.
 
 **Flow control at the receiver.** The displacement reacts to an excess, and the limit for bundles in transit did not follow the budget. A party now admits
-bundles [by its budget](../../docs/uploads.md), and a refused sender waits for admission instead of repeating its data. A first version, with one bundle per bank
+bundles [by its budget](../../docs/design/uploads.md), and a refused sender waits for admission instead of repeating its data. A first version, with one bundle per bank
 under a budget of 0, timed out 7 of 120 submissions on links of 1 Mbit/s. A share now has at least 512 KiB, and a bundle with its receipts leaves it.
 
 **What remains.** The first ranges travel before their admission, which saves every upload a round trip. A party drops them, but they pass through its transport's

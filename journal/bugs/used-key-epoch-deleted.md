@@ -8,7 +8,7 @@ parties with `key epoch ... was deleted`. No disk was damaged.
 **Cause.** An epoch was deleted when t+1 parties *knew of no job* that used it. The returning parties read the logs in order, so they had
 the epochs for over a minute before the archive entries that name them. Their tombstone then spread to the parties that knew better.
 
-**Fix.** Deletion needs a proof that holds for any lag: [retirement and 2t+1 reports](../../docs/registers.md#retiring-key-epochs). A report
+**Fix.** Deletion needs a proof that holds for any lag: [retirement and 2t+1 reports](../../docs/design/registers.md#retiring-key-epochs). A report
 is the first phase of Paxos for all closings at once, including those of jobs that do not exist yet. The uses are read from the registers
 and not from the jobs in memory, because a closing can arrive before its job's definition.
 

@@ -1,4 +1,4 @@
-//! The limits that parties and clients enforce. `docs/jobs.md` lists them.
+//! The limits that parties and clients enforce. `docs/design/jobs.md` lists them.
 
 use std::time::Duration;
 

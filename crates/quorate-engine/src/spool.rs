@@ -2,7 +2,7 @@
 //!
 //! A file only caches what the party could fetch or compute again. Its name comes from a decided claim or a
 //! segment's ID under the job's current continuity value, and its authenticated content repeats that name. So
-//! no file, however it was restored, changes which randomness a plan uses. Only a [`Binding`] outlives that value. `docs/spool.md` has the rules.
+//! no file, however it was restored, changes which randomness a plan uses. Only a [`Binding`] outlives that value. `docs/design/spool.md` has the rules.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;

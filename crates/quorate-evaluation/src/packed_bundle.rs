@@ -1,4 +1,4 @@
-//! The bundles of a packed preparation. `docs/packed-preparation.md` describes the protocol.
+//! The bundles of a packed preparation. `docs/design/packed-preparation.md` describes the protocol.
 //!
 //! Besides a dealer's integers, a bundle has its dealing of all the randomness of the preparation's stage.
 //! So the claim that names the bundles determines every opened value, and the stage needs no segment.

@@ -88,7 +88,7 @@ pub struct PartyStatistics {
 /// An error of [`Party::check_invariants`].
 #[derive(Debug, thiserror::Error)]
 pub enum InvariantViolation {
-    /// This can happen if more disks are rolled back than `docs/continuity.md` allows.
+    /// This can happen if more disks are rolled back than `docs/design/continuity.md` allows.
     #[error("the register {0} has two decisions")]
     SecondDecision(String),
     /// The state of two components is inconsistent.

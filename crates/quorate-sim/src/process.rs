@@ -214,7 +214,7 @@ impl Simulation {
             }
         }
         for party in self.machines[id.to_index()].iter_parties() {
-            // Beyond the limit on rollbacks, a register can decide twice (`docs/continuity.md`).
+            // Beyond the limit on rollbacks, a register can decide twice (`docs/design/continuity.md`).
             if let Err(violation) = party.check_invariants()
                 && !(self.observer.has_lost_decisions && matches!(violation, SecondDecision(_)))
             {

@@ -4,7 +4,7 @@
 //! clients. A [`ClientEndpoint`] keeps one connection to every party. Messages are opaque bytes, and
 //! are lost when a connection fails, a send queue overflows or the sender cancels them.
 //! Endpoints with different fingerprints can share one [`Listener`].
-//! `docs/transport.md` describes the wire format, the timeouts and the limits.
+//! `docs/design/transport.md` describes the wire format, the timeouts and the limits.
 
 mod chain;
 mod chain_upload;

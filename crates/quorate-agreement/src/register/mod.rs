@@ -1,7 +1,7 @@
 //! Write-once registers: leaderless single-decree Paxos with recovery from lost disks.
 //!
 //! The owner passes events to the `handle_*` methods, proposes values, and ends each of its own
-//! handlers by calling [`Registers::poll_event`] until it returns `None`. `docs/registers.md`
+//! handlers by calling [`Registers::poll_event`] until it returns `None`. `docs/design/registers.md`
 //! describes the protocol and its fault limits.
 
 mod catch_up;

@@ -1,4 +1,4 @@
-//! A report's input in a form of which each party stores one d-th. `docs/coded-inputs.md` has the protocol.
+//! A report's input in a form of which each party stores one d-th. `docs/design/coded-inputs.md` has the protocol.
 //!
 //! | who | does | with |
 //! | --- | --- | --- |

@@ -2,7 +2,7 @@
 //!
 //! A client hands its *upload* to one *gateway*, which splits it into a *copy* for each party. A gateway on a slow
 //! link passes the upload of its own bank to a *relay*, which takes over that role. Clients and parties all send with a
-//! [`Sender`]. Receipts are signed, so a faulty gateway or relay can only cost time. `docs/uploads.md` has the rules.
+//! [`Sender`]. Receipts are signed, so a faulty gateway or relay can only cost time. `docs/design/uploads.md` has the rules.
 
 mod bundle_data;
 mod link;

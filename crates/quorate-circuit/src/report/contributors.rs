@@ -2,7 +2,7 @@
 //!
 //! Every coalition of t parties lacks the randomness of one of them. With dealt randomness they are
 //! t+1 dealers. With PRSS, t dealers suffice for every coalition but their own, and the key of that
-//! subset is the last contributor. `docs/privacy.md` has the argument.
+//! subset is the last contributor. `docs/design/privacy.md` has the argument.
 
 use quorate_math::{MAX_PRSS_PARTY_COUNT, Subset};
 

@@ -1,6 +1,6 @@
 //! The concentration report: the largest combined exposures of all banks.
 //!
-//! `docs/report.md` describes the algorithms.
+//! `docs/design/report.md` describes the algorithms.
 
 mod adaptive;
 mod bounds;

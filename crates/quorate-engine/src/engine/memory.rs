@@ -1,4 +1,4 @@
-//! The memory budget of all jobs together. `docs/protocol.md` lists its shares.
+//! The memory budget of all jobs together. `docs/design/protocol.md` lists its shares.
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, Weak};

@@ -1,4 +1,4 @@
-//! Job execution: openings, snapshots, commit and handoff. `docs/architecture.md` has an overview.
+//! Job execution: openings, snapshots, commit and handoff. `docs/design/architecture.md` has an overview.
 //!
 //! This file starts and removes jobs, and `dispatch` passes events to them.
 

@@ -1,5 +1,5 @@
 //! Gives each shuffled report the randomness that only dealers can supply: its permutations, its
-//! sample and the mask that converts its totals to bits. `docs/preparation.md` describes the protocol.
+//! sample and the mask that converts its totals to bits. `docs/design/preparation.md` describes the protocol.
 //!
 //! For each *generation*, a few parties deal a bundle, all parties fetch the bundles, and a register
 //! decides the [`Claim`] that names some of them. A complete preparation of an open job goes to the spool.

@@ -1,4 +1,4 @@
-//! Chooses between a packed and an unpacked generation for each job. `docs/packed-preparation.md` has the rules.
+//! Chooses between a packed and an unpacked generation for each job. `docs/design/packed-preparation.md` has the rules.
 
 use quorate_math::{MAX_LANE_COUNT, SharingParameters};
 use quorate_types::ids::{JobDigest, PartySet};

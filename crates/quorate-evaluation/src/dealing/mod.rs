@@ -1,5 +1,5 @@
 //! What replaces PRSS above 13 parties: segments of dealt randomness, inputs as explicit shares,
-//! and the recovery of a missing share. `docs/dealing.md` describes the protocol.
+//! and the recovery of a missing share. `docs/design/dealing.md` describes the protocol.
 
 mod recovery;
 mod redundancy;

@@ -1,4 +1,4 @@
-//! One party's evaluation of a stage on shares. `docs/evaluation.md` describes it.
+//! One party's evaluation of a stage on shares. `docs/design/evaluation.md` describes it.
 //!
 //! Everything here is deterministic and runs inside compute tasks.
 

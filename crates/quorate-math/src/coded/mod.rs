@@ -1,4 +1,4 @@
-//! The algebra of coded inputs, modulo 2^61-1. `docs/coded-inputs.md` has the protocol.
+//! The algebra of coded inputs, modulo 2^61-1. `docs/design/coded-inputs.md` has the protocol.
 //!
 //! The rows of an input are cut into equal *blocks*, which are shared with degree 2t:
 //!

@@ -1,5 +1,5 @@
 //! Durable storage of one party: a record log, blob files, and a state file outside the data
-//! directory that detects a lost or restored disk. `docs/storage.md` describes the formats.
+//! directory that detects a lost or restored disk. `docs/design/storage.md` describes the formats.
 
 mod blob_files;
 mod blob_queue;

@@ -1,7 +1,7 @@
 //! Derives jobs and keys from the registers, from their creation to their deletion.
 //!
 //! All durable state is in write-once registers and content blobs. Everything else is derived
-//! from them, at start and after every decision. `docs/jobs.md` describes the lifecycle.
+//! from them, at start and after every decision. `docs/design/jobs.md` describes the lifecycle.
 
 mod amendments;
 mod announcements;

@@ -1,4 +1,4 @@
-//! Passes the jobs of a roster epoch to its successor. `docs/epochs.md` describes the steps.
+//! Passes the jobs of a roster epoch to its successor. `docs/design/epochs.md` describes the steps.
 //!
 //! A party is the [`HandoverSource`] of its successor and the [`HandoverTarget`] of its predecessor. Every
 //! exchange starts at a new party, which repeats it, so the old parties store nothing but registers for it.

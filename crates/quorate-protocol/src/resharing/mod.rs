@@ -1,4 +1,4 @@
-//! Turns the old parties' shares of a vector into shares of the new parties. `docs/resharing.md` has the arguments.
+//! Turns the old parties' shares of a vector into shares of the new parties. `docs/design/resharing.md` has the arguments.
 //!
 //! Each old party is a [`Dealer`], and shares its own share. The new parties' [`Resharing`] selects 2t+1 dealers,
 //! checks that their shares lie on one polynomial, and interpolates their *pieces*. Neither stores anything, so the

@@ -2,7 +2,7 @@
 //!
 //! A party *locks* its provisional file durably, and *confirms* it once 2t+1 parties have locked that sharing. A locked
 //! file yields only to a sharing that more than (n+t)/2 have locked, and a confirmed one to none. Reports may be arbitrarily
-//! old, and may come from a disk that has since been lost. `docs/resharing.md` has the argument.
+//! old, and may come from a disk that has since been lost. `docs/design/resharing.md` has the argument.
 
 #[cfg(test)]
 mod model;

@@ -3,7 +3,7 @@
 //! A party derives its shares from its snapshot and checks their tag against t+1 peers, or else recovers them from
 //! t+1 peers that have stored theirs. The result is *settled* at a party once it has the file and, if it has a
 //! snapshot, knows that 2t peers have files of the same sharing. Inputs, snapshot and keys stay until then.
-//! `docs/stored-results.md` has the arguments.
+//! `docs/design/stored-results.md` has the arguments.
 
 mod encryption;
 mod files;

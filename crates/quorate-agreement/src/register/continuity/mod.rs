@@ -4,7 +4,7 @@
 //! is known therefore names a [`ContinuityValue`], and serves only the plan that 2t+1 parties have
 //! endorsed under that value. The value and the endorsements exist only in memory. A restarted
 //! party recovers them from n-2t peers, or else replaces the value. Conflicting endorsements move only
-//! their job to another binding round, which has a derived value. `docs/continuity.md` has the argument.
+//! their job to another binding round, which has a derived value. `docs/design/continuity.md` has the argument.
 
 mod quorum_timer;
 mod state;

@@ -1,4 +1,4 @@
-//! The top k without a shuffle of all rows. `docs/filter-first.md` describes the algorithm.
+//! The top k without a shuffle of all rows. `docs/design/filter-first.md` describes the algorithm.
 //!
 //! The parties compare all rows with a secret pivot, and shuffle only those above it. `prepared` has the
 //! stages for PRSS, and `dealt` those for dealt randomness. `chunked` reduces a long list first.

@@ -1,4 +1,4 @@
-//! The conversion mask of a packed preparation. `docs/packed-preparation.md` describes the protocol.
+//! The conversion mask of a packed preparation. `docs/design/packed-preparation.md` describes the protocol.
 //!
 //! Row `i` of the mask is in lane `i % k`. One stage on packed sharings extracts the mask from the dealers'
 //! bits, reduces it to two bits per power of two, and publishes those under *unpacking masks*. These are dealt

@@ -1,4 +1,4 @@
-//! Dealt randomness. `docs/dealing.md` describes the protocol.
+//! Dealt randomness. `docs/design/dealing.md` describes the protocol.
 //!
 //! A party takes each stage's segment from the job's `pool`, chooses the snapshot to continue from
 //! (`handoff`), completes a peer's snapshot with its own masks (`masks`), and starts another attempt

@@ -1,4 +1,4 @@
-//! The ended jobs that have neither registers nor inputs any more. `docs/retention.md` describes them.
+//! The ended jobs that have neither registers nor inputs any more. `docs/design/retention.md` describes them.
 
 mod entry;
 mod loads;

@@ -1,4 +1,4 @@
-//! Turns the sums of coded inputs into shares of degree t, which the engine reads. `docs/coded-inputs.md` has the rules.
+//! Turns the sums of coded inputs into shares of degree t, which the engine reads. `docs/design/coded-inputs.md` has the rules.
 //!
 //! With PRSS, the [`Exchange`] opens the sum under a mask. Otherwise it gives each party its share of degree 2t, which
 //! [`DealtSums`] or the next roster epoch reshares.

@@ -2,7 +2,7 @@
 //!
 //! A slot keeps the record of an inherited input, and so its bank's signature. Registers map its header to one
 //! [`Replacement`] per part. Those are explicit shares in both randomness modes, and are read and repaired like
-//! dealt inputs. `docs/resharing.md` has the rules.
+//! dealt inputs. `docs/design/resharing.md` has the rules.
 
 mod files;
 mod queue;

@@ -1,4 +1,4 @@
-//! Reduces a long list to few candidates, chunk by chunk. `docs/chunked-filter.md` describes the algorithm.
+//! Reduces a long list to few candidates, chunk by chunk. `docs/design/chunked-filter.md` describes the algorithm.
 //!
 //! Each chunk has its own mask, sample and pivot, and keeps at least its own top rows. The chunks pass through
 //! the [`ChunkStep`]s as a pipeline, so a stage has one chunk per step at most, whatever the list's length.
