@@ -4,9 +4,15 @@ use std::fmt;
 use std::str::FromStr;
 use std::sync::Arc;
 
+use quorate_types::ids::Digest;
 use serde::{Deserialize, Deserializer, Serialize};
 
 use crate::limits::MAX_JOB_NAME_BYTES;
+
+/// [`JobId::compute_name_rank`] is below this.
+pub const NAME_RANK_COUNT: u64 = 1 << 20;
+/// Names that differ only in their last number have consecutive ranks, for up to this many numbers.
+const NUMBER_COUNT: u64 = 1 << 10;
 
 /// Identifies a job or a series (`report`), or one occurrence of a series (`report@17`). The suffix `/3` names
 /// the report with that index in a set.
@@ -52,6 +58,16 @@ impl JobId {
             report,
             ..self.clone()
         }
+    }
+
+    /// Returns the position of the name among jobs with about the same deadline. A client knows it before it has read the job.
+    pub fn compute_name_rank(&self) -> u64 {
+        let is_digit = |character: char| character.is_ascii_digit();
+        let end = self.name.rfind(is_digit).map_or(0, |index| index + 1);
+        let prefix = self.name[..end].trim_end_matches(is_digit);
+        let number: u64 = self.name[prefix.len()..end].parse().unwrap_or(0);
+        let text = Digest::from_value("quorate name rank", &(prefix, &self.name[end..]));
+        text.to_prefix() % (NAME_RANK_COUNT / NUMBER_COUNT) * NUMBER_COUNT + number % NUMBER_COUNT
     }
 
     /// Returns the previous occurrence of the series.
@@ -131,5 +147,20 @@ impl<'de> Deserialize<'de> for JobId {
 impl From<JobId> for String {
     fn from(id: JobId) -> Self {
         id.to_string()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn names_that_differ_in_their_last_number_have_its_order() {
+        let compute_rank = |id: &str| id.parse::<JobId>().unwrap().compute_name_rank();
+        for ids in [["q1-job-2", "q1-job-10@7"], ["09-eur", "10-eur"]] {
+            assert!(compute_rank(ids[0]) < compute_rank(ids[1]), "{ids:?}");
+        }
+        assert_eq!(compute_rank("hourly"), compute_rank("hourly@3"));
+        assert_ne!(compute_rank("hourly"), compute_rank("daily"));
     }
 }

@@ -27,7 +27,7 @@ pub use self::reports::{decode_table, get_table_id};
 use self::series::Alignment;
 pub use self::series::Series;
 use crate::content_id::ContentId;
-use crate::job_id::JobId;
+use crate::job_id::{JobId, NAME_RANK_COUNT};
 use crate::limits::{
     MAX_COUNTERPARTY_LIST_BYTES, MAX_DURATION, MAX_PROGRAM_BYTES, MAX_RECIPIENT_COUNT, MIN_PERIOD,
 };
@@ -493,6 +493,18 @@ impl JobInstance {
         specification.series.map_or(deadline, |series| {
             deadline.min(self.get_period_start() + series.period)
         })
+    }
+
+    /// Returns the position of the job in the order in which all banks and parties work on open jobs.
+    ///
+    /// That is the deadline, rounded up by at most an eighth of the time for inputs or by about 1 s, plus
+    /// [`JobId::compute_name_rank`]. Jobs that are created together so have the order that a waiting client derives from their names.
+    pub fn compute_rank_time(&self) -> Timestamp {
+        let deadline = self.get_deadline();
+        let max_step_us = (deadline - self.get_opening_time()).as_micros() as u64 / 8;
+        let step_us = 1 << max_step_us.max(NAME_RANK_COUNT).ilog2();
+        let time_us = deadline.0.div_ceil(step_us).saturating_mul(step_us);
+        Timestamp(time_us.saturating_add(self.get_specification().id.compute_name_rank()))
     }
 
     /// Returns the time that the amounts of this job refer to.

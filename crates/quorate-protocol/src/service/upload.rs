@@ -171,7 +171,7 @@ impl Uploads {
         peer: PartyId,
         message: transfer::Message,
     ) {
-        (self.transfers).handle_message(context, peer, message, |id| find_deadline(resources, id));
+        (self.transfers).handle_message(context, peer, message, |id| find_rank_time(resources, id));
         self.start_tasks(context, resources);
     }
 
@@ -226,8 +226,8 @@ impl Uploads {
                     return Err(Refusal::InvalidRequest(cause.to_owned()));
                 }
                 let upstream = Upstream::Client(client, requester.request_id);
-                let deadline = find_deadline(resources, &range.id.job);
-                (self.transfers).handle_range(context, upstream, *range, deadline)?;
+                let rank_time = find_rank_time(resources, &range.id.job);
+                (self.transfers).handle_range(context, upstream, *range, rank_time)?;
                 self.start_tasks(context, resources);
                 Ok(None)
             }
@@ -606,8 +606,14 @@ impl Uploads {
     }
 }
 
-fn find_deadline(resources: &Resources, id: &JobId) -> Option<Timestamp> {
-    Some(resources.directory.get_job(id)?.instance.get_deadline())
+fn find_rank_time(resources: &Resources, id: &JobId) -> Option<Timestamp> {
+    Some(
+        resources
+            .directory
+            .get_job(id)?
+            .instance
+            .compute_rank_time(),
+    )
 }
 
 fn is_open(directory: &Directory, id: &JobId) -> bool {
