@@ -122,7 +122,7 @@ A bank's client reads from its own party, without latency. `job result` fetches 
 ## Kernels
 
 `scripts/measure.py kernels` at commit `a235614`, on one core, with n=11, t=3 and operands in the cache, at each
-[SIMD level](../docs/design/kernels.md) that the processor supports. PRSS counts AES output, the matrix product counts
+[SIMD level](../docs/design/evaluation.md#kernels) that the processor supports. PRSS counts AES output, the matrix product counts
 multiplications, and the others count one operand.
 
 | GB/s | `avx2-vaes` | `avx2` | `portable` |
