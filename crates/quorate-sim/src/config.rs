@@ -26,6 +26,8 @@ pub struct ClusterConfig {
     pub max_jitter: Duration,
     /// The bandwidth of each link.
     pub link_bandwidth_mbit: u64,
+    /// If set, the bulk frames that an organization sends share this bandwidth, and so do those that it receives.
+    pub member_bandwidth_mbit: Option<u64>,
     /// A link chooses its next bulk frame again after this many bytes, as the transport does. With
     /// `None` it finishes each frame first.
     pub link_chunk_bytes: Option<usize>,
@@ -65,6 +67,7 @@ impl ClusterConfig {
             latency: Duration::from_millis(60)..=Duration::from_millis(120),
             max_jitter: Duration::ZERO,
             link_bandwidth_mbit: 100,
+            member_bandwidth_mbit: None,
             link_chunk_bytes: None,
             duplicate_probability: 0.0,
             max_clock_skew: Duration::from_millis(10),

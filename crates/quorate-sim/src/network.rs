@@ -88,6 +88,9 @@ pub struct Network {
     latencies: BTreeMap<(MemberId, MemberId), Duration>,
     max_jitter: Duration,
     bandwidth_mbit: u64,
+    member_bandwidth_mbit: Option<u64>,
+    /// When the uplink and the downlink of each organization have transmitted what they were given.
+    member_idle_at: [BTreeMap<MemberId, Duration>; 2],
     max_chunk_bytes: usize,
     duplicate_probability: f64,
     /// The probability that TCP has to retransmit a segment between two organizations.
@@ -118,6 +121,8 @@ impl Network {
             latencies,
             max_jitter: config.max_jitter,
             bandwidth_mbit: config.link_bandwidth_mbit,
+            member_bandwidth_mbit: config.member_bandwidth_mbit,
+            member_idle_at: Default::default(),
             max_chunk_bytes: config.link_chunk_bytes.unwrap_or(usize::MAX),
             duplicate_probability: config.duplicate_probability,
             segment_loss_probability: 0.0,
@@ -325,6 +330,7 @@ impl Network {
         link.is_transmitting = chunk.is_some();
         if let Some((size_bytes, frame)) = chunk {
             let mut sent_at = queue.get_time() + self.compute_transmission_time(route, size_bytes);
+            sent_at = sent_at.max(self.reserve_member_links(queue.get_time(), route, size_bytes));
             let uplink = (self.is_impaired(Impairment::SlowUplink, route))
                 .then(|| self.uplink_idle_at.entry(route.0.get_member()).or_default());
             let downlink = self.downlink_idle_at.get_mut(&route.1.get_member());
@@ -349,6 +355,21 @@ impl Network {
                 self.schedule_arrival(queue, route, link_id, frame, arrival_at);
             }
         }
+    }
+
+    /// Returns when the sender's uplink and the receiver's downlink have both passed `size_bytes`.
+    fn reserve_member_links(&mut self, now: Duration, route: Route, size_bytes: usize) -> Duration {
+        let members = [route.0.get_member(), route.1.get_member()];
+        let bandwidth_mbit = self.member_bandwidth_mbit;
+        let Some(bandwidth_mbit) = bandwidth_mbit.filter(|_| members[0] != members[1]) else {
+            return now;
+        };
+        let duration = Duration::from_nanos(size_bytes as u64 * 8000 / bandwidth_mbit);
+        (self.member_idle_at.iter_mut().zip(members)).fold(now, |latest, (idle_times, member)| {
+            let idle_at = idle_times.entry(member).or_default();
+            *idle_at = now.max(*idle_at) + duration;
+            latest.max(*idle_at)
+        })
     }
 
     /// A duplicate models a copy that a relay holds, so it outlives both ends' connections.

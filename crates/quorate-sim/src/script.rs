@@ -50,6 +50,8 @@ pub struct JobScript {
     pub no_fault_time: Option<Duration>,
     /// See [`crate::history::EventKind::ClosingTimeExcluded`].
     pub excluded_closing_time: Option<Duration>,
+    /// If set, the delays of `submissions` count from this time since the start of the run, or from a later creation.
+    pub submission_time: Option<Duration>,
     /// The submissions, which may overlap.
     pub submissions: Vec<SubmissionScript>,
     /// The late inputs for this occurrence. Their delays count from its end.
@@ -131,6 +133,7 @@ impl JobScript {
             allows_corrections: false,
             no_fault_time: None,
             excluded_closing_time: None,
+            submission_time: None,
             late_submissions: Vec::new(),
             submissions: banks.map(SubmissionScript::new).collect(),
         }

@@ -27,7 +27,7 @@ use crate::disk::Disk;
 use crate::event::{Event, EventQueue};
 use crate::fault::Fault;
 use crate::history::{EventKind, History, InputSeed};
-use crate::network::{Endpoint, Network};
+use crate::network::{Endpoint, Network, Signal};
 use crate::observer::Observer;
 use crate::oracle::JobOracle;
 use crate::planted::CleartextSearcher;
@@ -41,6 +41,8 @@ const POLL_INTERVAL: Duration = Duration::from_millis(10);
 const RECOVERY_TIME: Duration = Duration::from_secs(5);
 /// The time that the clients get to finish: the longest deadline, and then resumption.
 const COMPLETION_TIMEOUT: Duration = Duration::from_secs(120);
+
+type ArrivalObserver = Box<dyn FnMut(Duration, &Message, usize)>;
 
 /// The production parties and clients under a simulated clock, network and disk.
 ///
@@ -59,6 +61,7 @@ pub struct Simulation {
     pub(crate) message_filter: Option<MessageFilter>,
     /// The parties that receive each message as it was before `message_filter`.
     pub(crate) unfiltered_receivers: PartySet,
+    arrival_observer: Option<ArrivalObserver>,
     pub(crate) oracle: JobOracle,
     forgeries: Arc<Mutex<Forgeries>>,
 }
@@ -110,6 +113,7 @@ impl Simulation {
             observer: Observer::default(),
             message_filter: None,
             unfiltered_receivers: PartySet::default(),
+            arrival_observer: None,
             oracle: JobOracle::default(),
             forgeries: Arc::default(),
             config,
@@ -163,6 +167,14 @@ impl Simulation {
     pub fn set_message_filter(&mut self, filter: impl FnMut(PartyId, &mut Message) + 'static) {
         self.observer.has_corrupted_memory = true;
         self.message_filter = Some(Box::new(filter));
+    }
+
+    /// Passes each later message that reaches a party of the first epoch to `observer`, with the time and its size.
+    pub fn set_arrival_observer(
+        &mut self,
+        observer: impl FnMut(Duration, &Message, usize) + 'static,
+    ) {
+        self.arrival_observer = Some(Box::new(observer));
     }
 
     /// Applies the message filter only to the copies for `receivers`.
@@ -405,6 +417,12 @@ impl Simulation {
                 for (route, signal) in self.network.handle_event(&mut self.queue, event) {
                     match route {
                         (peer, Endpoint::Party(party)) => {
+                            if let (Some(observer), Endpoint::Party(_), Signal::Frame(frame)) =
+                                (&mut self.arrival_observer, peer, &signal)
+                                && let Ok(message) = Message::from_frame(frame.clone())
+                            {
+                                observer(self.queue.get_time(), &message, frame.len());
+                            }
                             self.handle_process_event(party, ProcessEvent::Network(peer, signal))
                         }
                         (Endpoint::Party(party), Endpoint::Client(client)) => {

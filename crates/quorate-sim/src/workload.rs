@@ -113,7 +113,9 @@ impl Workload {
             (self.runtime).record_event(EventKind::ClosingTimeExcluded { job, closing_time });
         }
         let reports = script.list_reports();
-        for submission in script.submissions.clone() {
+        let submission_time = script.submission_time.unwrap_or_default();
+        for mut submission in script.submissions.clone() {
+            submission.delay += submission_time.saturating_sub(self.runtime.get_time());
             self.runtime.spawn_task(self.clone().submit_input(
                 job.get_id(),
                 (script.shape, script.program),
