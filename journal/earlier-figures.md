@@ -1,6 +1,6 @@
 # Figures of earlier commits
 
-These figures left the manual when it was measured again for release 0.4.0. [Performance](../docs/performance.md) has the method and the current figures.
+These figures left the manual when it was measured again for release 0.4.0, whose [full tables](#release-040) are at the end. [Performance](../docs/performance.md) has the method and the current figures.
 Each table names its commit, or else has that of the next paragraph.
 
 The commit is `7390c15` unless a section names another. Release 0.1.0 (`92075ae`) ran alternately with the same seeds.
@@ -248,3 +248,201 @@ That is virtual time in the simulator. The test takes 12 minutes and 11 GB:
 ```sh
 cargo test -p quorate-sim --test simulation -- --ignored --nocapture exhaustive_the_inputs
 ```
+
+## Release 0.4.0
+
+The manual repeats the main figures of this section, without the targets and the comparisons.
+Unless a section says otherwise, a figure has three runs of commit `8bc52f7a` with seeds 41 to 43, and release 0.3.0 (`df592d0`) ran alternately with the same seeds.
+Ratios are those of the medians. All parties and clients share one virtual machine and its disk, which ran nothing else: 32 hardware threads of an AMD EPYC on a shared host, 128 GiB and Linux.
+The series of runs had different machines of that kind, so compare only figures that ran alternately. Scenarios with one job ran side by side, with lead times of 3 to 26 s that stagger their waits.
+
+### The top of the hour
+
+| scenario | longest wait of a run, s | 0.3.0 | floors: hops, bytes, CPU, s | ratio | target | met |
+| --- | --- | --- | --- | --- | --- | --- |
+| `hourly --jobs 1` | 2.12 (1.96-2.22) | 2.76 (2.70-3.10) | 1.7, 0.2, 0.2 | 0.77 | 0.7 | **no** |
+| `hourly` | 5.90 (5.34-5.95) | 6.14 (6.14-6.33) | 2.5, 2.1, 4.1 | 0.96 | 0.55 | **no** |
+| `hourly-faults` | 12.0 (11.8-13.1) | 13.1 (12.8-13.8) | 1.8, 7.7, 3.5 | 0.92 | 0.7 | **no** |
+| `hourly-cold` | 9.22 (8.89-10.4) | 12.7 (12.3-13.1) | 3.6, 5.7, 6.4 | 0.73 | 0.55 | **no** |
+| `hourly-set` | 3.88 (3.82-4.15) | 4.70 (4.42-4.97) | 2.1, 1.0, 1.5 | 0.83 | 0.8 | **no** |
+
+With a slow bank, the byte floor is the time in which its link carries 8 bytes per counterparty and job.
+A burst is bound by the CPU, which 11 parties and 330 clients share.
+
+#### Total cost
+
+| per party and job | measured | 0.3.0 | target | met |
+| --- | --- | --- | --- | --- |
+| `hourly`: received, MB | 18.2 (18.1-18.6) | 38.5 (38.4-38.7) | 19 | yes |
+| `hourly`: CPU, s | 0.52 (0.52-0.55) | 0.75 (0.73-0.78) | 0.6x | **no**: 0.69x |
+| `hourly`: peak memory for all 30 jobs, MB | 777 (772-796) | 1,035 (1,018-1,042) | 600 | **no** |
+| `hourly-set`: received, MB | 244 (244-256) | 437 (433-445) | 0.6x | yes: 0.56x |
+
+#### Job size
+
+`hourly --jobs 1 --counterparties N`. The figures in brackets are the medians of 0.3.0. The CPU time includes that of an idle party during the lead time.
+
+| counterparties | wait, s | ratio | floor: hops, s | received, MB | CPU, s | peak memory, MB | target |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 300 | 1.45 (1.31-1.51) [1.82] | 0.80 | 1.3 | 0.79 [5.61] | 0.40 [0.40] | 43 | a third of the bytes: met. A third of the CPU time: **missed** |
+| 5,000 | 2.04 (1.85-2.14) [2.74] | 0.75 | 1.7 | 6.34 [11.9] | 0.55 [0.53] | 59 | 0.8x the wait and 0.6x the bytes: met |
+| 40,000 | above | | | 27.6 [62.6] | 0.84 [1.10] | 101 | |
+| 100,000 | 2.66 (2.28-2.92) [4.35] | 0.61 | 2.0 | 55.6 [100] | 1.38 [1.87] | 144 | as for 5,000: met |
+| 400,000 | 4.12 (3.91-4.39) [7.54] | 0.55 | 2.4 | 155 [403] | 3.45 [6.31] | 446 | as for 5,000: met |
+
+#### Slow links, slow disks and minimum holders
+
+Commit `b864922f`. Each ratio is to the row without options, with the same seed. `lossy` is instead compared with its own round without loss, which took 3.76 s (3.26-4.57).
+The rows with 30 jobs have two runs each and a lead time of 14 s.
+
+| scenario | longest wait of a run, s | ratios | received, MB | target |
+| --- | --- | --- | --- | --- |
+| `hourly --jobs 1` | 2.15 (2.00-2.22) | | 29.5 | |
+| with `--min-holders 2` | 2.23 (2.07-2.35) | 1.04 to 1.06 | 27.3 | 1.15: met |
+| `slow-bank`, 1 Mbit/s; the link needs 2.6 s | 6.19 (6.18-6.36) | 2.79 to 3.09 | 25.8 | |
+| `slow-disk` | 5.72 (5.53-5.75) | 2.58 to 2.77 | 24.8 | 2.5: **missed** |
+| `lossy` | 2.40 (2.39-3.27) | 0.52 to 0.87 | 31.2 | 1.5: met |
+| `hourly` | 5.07, 4.92 | | 17.8, 17.9 | |
+| with `--min-holders 2` | 5.48, 5.13 | 1.08, 1.04 | 17.7, 18.1 | 1.15: met |
+
+### Last input late
+
+Here the last bank submits after the others. The limit is 10% above 0.3.0. The first two rows are of `8bc52f7a`. The others are of `36ba1b72`,
+an earlier commit of this release, with lead times of 14 s for bursts, 8 s for one report and 1 s for programs.
+
+| scenario | slowest job time, s | 0.3.0 | ratio | largest floor, s | within the limit |
+| --- | --- | --- | --- | --- | --- |
+| `single`: one job | 1.55 (1.45-1.64) | 2.17 (2.06-2.33) | 0.72 | 1.4 | yes |
+| `four-down`: 4 parties fail | 2.22 (2.20-2.35) | 3.00 (2.96-3.16) | 0.74 | 1.4 | yes |
+| `late-bank`: a bank and its party miss the deadline | 2.07 (1.96-2.08) | 2.70 (2.41-2.72) | 0.77 | 1.4 | yes |
+| `slow-bank`, 10 Mbit/s: the wait | 2.66 (2.35-2.92) | 3.45 (3.13-3.54) | 0.77 | 1.9 | yes |
+| `burst`: 30 jobs due at once | 3.60 (3.58-3.69) | 4.06 (3.78-4.10) | 0.89 | 2.5 | yes |
+| `burst-faults` | 3.67 (3.17-4.10) | 4.46 (4.15-4.82) | 0.82 | 2.0 | yes |
+| `handoff-storm`: two members of a committee of 8 die | 3.77 (3.64-3.90) | 4.69 (4.42-4.84) | 0.80 | 1.7 | yes |
+| `resume`: all parties die, and 7 restart | 10.0 (9.88-10.1) | 6.75 (6.61-6.75) | 1.48 | | **no**: a total restart repeats the preparation |
+
+In `burst-faults`, one party is capped at 10 Mbit/s, one is killed after 2 s and restarted 5 s later, and each other party is frozen
+for 2 s with probability 1% per 100 ms. At most 4 are unresponsive at once.
+`scripts/measure.py burst | scripts/plot-job-times.py` plots both distributions. `mixed` and `rolling-restart` were not measured for this release.
+
+The first version, `8d8b36f`, took 3.57 and 3.25 s in `single`, and 10.6 and 10.1 s in `burst`, with seeds 41 and 42 on the machine of `b864922f`.
+It did not run alternately with `8bc52f7a`, whose `burst` took 3.20 and 3.00 s with those seeds, and 3.35 s with seed 43.
+
+#### Programs
+
+Commit `36ba1b72`, without a bandwidth cap. `multiply` computes 4 million products in 60 layers, and `compare` 40,000 comparisons of 54-bit integers.
+
+| scenario | slowest job time, s | 0.3.0 | ratio | largest floor, s | sent after due, MB |
+| --- | --- | --- | --- | --- | --- |
+| `multiply` | 3.31 (3.11-3.49) | 3.36 (3.07-3.42) | 0.99 | 3.0 | 332 |
+| `multiply-burst`: 30 of those | 10.4 (10.4-10.6) | 10.4 (10.1-11.6) | 1.00 | 9.2 | 95 |
+| `compare` | 1.47 (1.37-1.49) | 1.43 (1.32-1.54) | 1.03 | 0.9 | 119 |
+
+`scripts/time-programs.py c` times all submissions and the job, and checks the result, after `quorate cluster up c --parties 11 --latency-ms 20-150`.
+The [Python examples](../docs/python.md) have 11 banks and 40,000 counterparties. The cost is per party, at commit `767274ba`.
+
+| program | time, s | sent, MB | CPU, s |
+| --- | --- | --- | --- |
+| a million comparisons of 41 bits | 15.3 | 494 | 6.3 |
+| `herfindahl_index`: 11 sectors | 10.5 | 323 | 2.9 |
+| `capital_ratios`, with the 99th percentile | 11.6 | 353 | 3.3 |
+| `worst_scenarios`: 4 million losses per bank | 62 | 3,027 | 50 |
+| `expected_shortfall`: 10 million losses, at `cfeba8cf` on a busy machine | 205 | 8,030 | 125 |
+
+### Changes of the members
+
+One run of `quorate-bench roster-change` at `b864922f`, on the other 16 hardware threads. Under 30 series and with 4 parties down, it makes
+six changes of members without a party, and three of the parties. No occurrence failed, and the slowest job time was 13.3 s.
+
+| figure | median, s | longest, s | target |
+| --- | --- | --- | --- |
+| a member without a party: from the last approval until the change is in effect | 2.71 | 3.03 | 5 s: met |
+| a party joins, leaves or changes its key: from the proposal until it is in effect | 9.17 | 9.31 | |
+| the submissions to a job during which the parties change | 2.62 | 3.98 | 5 s: met |
+| from that proposal until the carried inputs have moved and the old stores are erased | 24.8 | 26.1 | 30 s: met |
+
+`roster-change-results`, which moves retained results, was not measured.
+
+### MP-SPDZ
+
+MP-SPDZ 0.4.2 took 49.8 s on other latencies, 71 s with ties hidden, 10.4 s for `multiply` and 7.8 s for `compare`.
+
+### Kernels
+
+`scripts/measure.py kernels` at commit `b864922f`, in one run on one core of a busy machine, with n=11, t=3 and operands in the cache, at each
+[SIMD level](../docs/design/evaluation.md#kernels) that the processor supports. PRSS counts AES output, the matrix product counts
+multiplications, and the others count one operand.
+
+| GB/s | `avx2-vaes` | `avx2` | `portable` |
+| --- | --- | --- | --- |
+| PRSS, GF(2^8) | 22.9 | 11.9 | 2.79 |
+| PRSS, prime field | 13.9 | 8.81 | 1.96 |
+| multiply-add, GF(2^8) | 4.60 | 3.55 | 1.41 |
+| multiply-add, prime field | 8.88 | 8.60 | 1.01 |
+| matrix product, GF(2^8) | 36.8 | 36.8 | 3.58 |
+| linear hash, GF(2^8) | 5.63 | 5.36 | 0.69 |
+| linear hash, prime field | 12.4 | 12.4 | 0.97 |
+| Reed-Solomon encoding, GF(2^8) | 12.0 | 9.47 | 1.07 |
+| decoding with 4 stripes missing | 9.23 | 9.59 | 1.16 |
+
+### Other cluster sizes
+
+The commit is `b864922f` unless a section names another, and a single run has seed 41.
+
+`quorate-bench hourly --jobs 1 --parties N`. Up to 16 parties there are three runs each, side by side. The rows from 31 parties on have **one run** of `8bc52f7a`, those of 31 and 64 side by side.
+Bytes and CPU time are totals per party, from the job's creation on.
+
+| parties | wait, s | floors: hops, bytes, CPU, s | job time, s | received, MB | retained, MB | CPU, s | peak memory, MB |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 4 | 1.70 (1.46-1.91) | 1.5, 0.1, 0.0 | 1.31 | 14.5 | 2.60 | 0.56 | 89 |
+| 13 | 2.44 (2.09-2.52) | 2.0, 0.2, 0.3 | 1.87 | 33.4 | 5.72 | 1.48 | 108 |
+| 14 | 5.19 (4.51-5.37) | 4.6, 0.4, 0.4 | 4.49 | 97.9 | 4.54 | 1.72 | 227 |
+| 16 | 4.67 (4.14-4.96) | 3.9, 0.4, 0.5 | 4.02 | 101 | 5.19 | 1.94 | 228 |
+| 31 | 5.74 | 4.8, 0.3, 1.2 | 4.71 | 88.7 | 8.48 | 2.09 | 184 |
+| 64 | 7.56 | 5.0, 0.4, 4.0 | 5.22 | 107 | 15.8 | 3.50 | 228 |
+| 100 | 11.9 | 5.2, 0.6, 9.3 | 6.16 | 126 | 24.1 | 4.89 | 285 |
+
+A job usually takes [26 to 30 rounds](../docs/design/filter-first.md#stages) from 14 parties on.
+
+At 100 parties, `b864922f` had a wait of 13.0 s on another machine. Release 0.3.0, run just before the last row while other tenants delayed the machine, took 16.7 s, 191 MB and 6.08 CPU seconds.
+So all three targets are **missed**: the wait is 0.71 times that of 0.3.0 against 0.55, the CPU time 0.80 times against 0.45, and the bytes exceed 75 MB.
+
+### Larger loads
+
+**One run** each of `8bc52f7a`.
+
+| scenario | time, s | floors: hops, CPU, s | received per party and job, MB | peak memory, MB | target |
+| --- | --- | --- | --- | --- | --- |
+| `hundred`: job time of one job with t=33 | 6.33 | 4.8, 4.8 | | 268 | |
+| the same with 33 parties down | 8.10 | | | | P3: met, at 1.28 times |
+| `hourly --parties 31`: longest wait of 30 jobs | 39.8 | 5.3, 34.7 | 87.4 | 1,252 | 30 s and 65 MB: **missed** |
+
+The last row has no ratio to 0.3.0, whose run reached its timeout of 130 s, set-up included, while other tenants delayed the machine.
+
+### Many banks
+
+`quorate-bench hourly --jobs 1` with 11 parties. All banks start at once, and their clients share the parties' 32 hardware threads.
+The first row has three runs and a lead time of 6 s. The others have **one run**, the last with a lead time of 10 s.
+
+| options | wait, s | floors: hops, bytes, CPU, s | job time, s | received, MB | CPU, s | peak memory, MB | target |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `--banks 250` | 3.94 (3.68-4.15) | 1.7, 1.2, 1.5 | 1.57 | 102 | 3.3 | 157 | 4 s: met **in 2 of 3 runs** |
+| `--banks 1500 --series --period 30s --late-percent 5` | 2.13 beyond the deadline; the submissions took 15.0 | 3.2, 4.8, 10.3 | 2.13 | 552 | 16.7 | 402 | 20 s and 1.5 GB: met |
+| `--banks 250 --counterparties 400000` | 17.5 | 2.6, 11.5, 9.9 | 3.24 | 1,097 | 18.7 | 692 | 30 s: met |
+
+A further bank costs each party about 0.36 MB of traffic and 11 ms of CPU time per job, and 0.3 MB of disk until the job is archived.
+The parties [add up the inputs](../docs/design/jobs.md#closing-and-the-plan) as they arrive, so the job time hardly grows.
+
+Thirty jobs of 250 banks start 7,500 client processes. Two runs had **not finished** at their timeouts, which include the set-up: 150 s at `b864922f`,
+and 211 s at `8bc52f7a` while other tenants delayed the machine. Their CPU floor alone is 45 s, and [smaller bursts follow that floor](overload.md#many-banks-at-one-instant). The target, a wait of 45 s, is **missed**.
+
+### Many rows
+
+`quorate-bench hourly --jobs 1 --counterparties N --parties P`, **one run** each. The second is of release 0.5.0, whose chunks took [a third more hops](concurrent-chunks.md).
+The last two run [in chunks](../docs/design/chunked-filter.md).
+
+| rows | parties | wait, s | floors: hops, bytes, CPU, s | job time, s | received, MB | CPU, s | peak memory, MB | target |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 1,000,000 | 11 | 7.4 | 3.1, 1.8, 1.7 | 4.8 | 357 | 8.1 | 671 | 500 MB received, 1 GiB of memory: met |
+| 1,000,000 | 16 | 50.6 | 32.4, 15.0, 11.9 | 47.4 | 2,049 | 24.5 | 1,079 | 500 MB: **missed**. 1 GiB (1,074 MB): **missed** |
+| 5,000,000 | 11 | 65.4 | 18.6, 18.4, 17.6 | 51.2 | 2,301 | 46.7 | 1,230 | 2 GB of memory: met. 45 s: **missed** |
