@@ -24,7 +24,7 @@ amendment, wherever `min_bank_count` allows absence, and subtract the two report
 
 ## What an amendment discloses
 
-This analysis is model-labelled. [The manual](../docs/design/privacy.md#amendments) has the current one.
+This analysis is model-labelled. [The manual](../docs/threat-model.md#amendments-and-restatements) has the current one.
 
 | to | what |
 | --- | --- |

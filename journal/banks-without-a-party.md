@@ -32,4 +32,4 @@ about 0.6 s of the job time. No change was measured alone, or with only 2t+1 par
 
 1,500 client processes share the cores of the parties, which real ones do not. With the link emulator's 50 wake-ups per second each, they starved the
 parties of a loaded host, and one job had no result after 200 s. So the clients of a large roster poll rarely, and `hourly` runs them with a nice value of 19.
-[Scaling](../docs/scaling.md#many-banks) has the measurements.
+[Scaling](../docs/performance.md#many-banks) has the measurements.

@@ -31,7 +31,7 @@ A chunk never draws a second sample, so the sequence of the stages is fixed, and
 With PRSS there are t+1 dealers instead of t and a key, so both modes share one conversion. With dealt randomness the extraction takes the most dealers, which at 16 parties
 shrinks a party's shares of the bundles from 415 to 184 bytes per row.
 
-[Scaling](../docs/scaling.md#many-rows) has the result. Five million rows miss 45 s because a stage computes on one core, and its hops, transfers and computation hardly overlap.
+[Scaling](../docs/performance.md#job-size) has the result. Five million rows miss 45 s because a stage computes on one core, and its hops, transfers and computation hardly overlap.
 Dealt chunks have 65,536 rows: with twice as many, 16 parties peaked at 1.6 GB for a million rows, in runs that failed as below.
 
 ## What failed

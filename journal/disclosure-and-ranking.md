@@ -37,7 +37,7 @@ The top 200 by excess and by percentage of the limit shared 35 rows. An exact ke
 | a binary product with a public reciprocal | 5,000 to 7,000 | estimated, not built |
 | **a public multiple of the reciprocal per 3-bit digit, on the limits divided by their gcd** | about 2,000 to 2,500 | chosen |
 
-Digits of 4 bits would save about 15% of the products and double the local work, by estimate. [The manual](../docs/utilization.md#costs) has the counted costs.
+Digits of 4 bits would save about 15% of the products and double the local work, by estimate. [The manual](../docs/report-sets.md#breaches-by-utilization) has the counted costs.
 The prepared gadgets read a total as the difference of a published value and a mask, which a quotient is not. So PRSS uses the gadgets of dealt randomness.
 
 Single runs on real processes, in a development build on a loaded host, all equal to a sort by exact fractions:

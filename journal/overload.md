@@ -129,7 +129,7 @@ Until it resumes, a paused dealer looks like a failed one. Saving those bytes me
 
 ## Many banks at one instant
 
-Thirty jobs of 250 banks [had not finished](../docs/scaling.md#many-banks) on one machine. Neither the simulator nor smaller runs show a cause in the protocol.
+Thirty jobs of 250 banks [had not finished](../docs/performance.md#many-banks) on one machine. Neither the simulator nor smaller runs show a cause in the protocol.
 
 | 250 banks, one run each | jobs | wait, s | CPU floor, s | per job |
 | --- | --- | --- | --- | --- |

@@ -20,7 +20,7 @@ rows the next largest ones lie. So it raises every excess to zero before the sel
 
 ## What a set discloses
 
-This review is model-labelled, and by the author of the code. [The manual](../docs/design/privacy.md#report-sets) has the current one.
+This review is model-labelled, and by the author of the code. [The manual](../docs/threat-model.md#report-sets) has the current one.
 
 | who | learns |
 | --- | --- |

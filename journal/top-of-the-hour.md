@@ -8,7 +8,7 @@ so that work which only moves before the clock does not count as a saving. [Perf
 
 ## Runs at `5f41163`
 
-[Scaling](../docs/scaling.md) has the single runs at other cluster sizes. Received bytes and CPU time are per party and job.
+[Scaling](../docs/performance.md#many-parties) has the single runs at other cluster sizes. Received bytes and CPU time are per party and job.
 
 | scenario | seed | median wait, s | longest wait, s | longest job time, s | floor: hops | bytes | CPU | received, MB | CPU, s | memory, MB |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |

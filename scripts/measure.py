@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Measures groups of figures with the release binaries, and prints their Markdown tables.
 
-docs/performance.md and docs/scaling.md hold the tables. Build first with `cargo build --release`.
+docs/performance.md holds the tables. Build first with `cargo build --release`.
 A wrong result or a broken promise ends the script with status 1.
 """
 
