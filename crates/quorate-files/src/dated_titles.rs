@@ -4,7 +4,7 @@ use jiff::tz::TimeZone;
 
 use crate::qualifiers::AS_OF_COLUMN;
 use crate::stated_currencies::{is_statement_word, is_subject, is_term_word};
-use crate::stated_times::{is_date, parse_zone};
+use crate::stated_times::{is_date_of_any_year, parse_zone};
 use crate::table::cell::{MAX_EXAMINED_BYTES, iter_words};
 use crate::table::matches_column;
 
@@ -49,7 +49,7 @@ pub(crate) fn list_title_dates(title: &str) -> Vec<TitleDate> {
         let Some(length) = lengths.find(|&length| {
             let last = rest[length - 1];
             (last.starts_with(['+', '-']) || parse_zone(last).is_none())
-                && is_date(&rest[..length].join(" "))
+                && is_date_of_any_year(&rest[..length].join(" "))
         }) else {
             start += 1;
             continue;

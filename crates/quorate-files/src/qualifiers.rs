@@ -10,10 +10,10 @@ use crate::error::{FileErrorKind, LineError, truncate_cell};
 use crate::exposures::OtherColumn;
 use crate::format_currencies::{FormatCurrencies, find_currency_code};
 use crate::stated_currencies::{
-    StatedCurrency, find_other_code, is_minor_unit, is_own_currency_heading, is_same_text,
-    matches_currency,
+    StatedCurrency, find_other_code, is_currency_of_amounts, is_currency_of_any_amounts,
+    is_minor_unit, is_own_currency_heading, is_same_text, matches_currency,
 };
-use crate::stated_times::{StatedTime, parse_days, parse_times};
+use crate::stated_times::{StatedTime, is_timestamp, parse_days, parse_times};
 use crate::table::cell::MAX_EXAMINED_BYTES;
 use crate::table::{Column, ColumnType, OutsideRow, RowLocation, matches_column};
 
@@ -75,6 +75,10 @@ struct Qualifier {
 #[derive(Clone, Debug)]
 pub(crate) struct Qualifiers {
     columns: Vec<Qualifier>,
+    /// The columns under other headings that have one date.
+    dated_columns: Vec<Qualifier>,
+    /// The days of each column by which the table repeats its rows.
+    repeated_days: Vec<Qualifier>,
     format_currencies: FormatCurrencies,
     stated_currencies: Vec<StatedCurrency>,
     /// Whether an option has applied or dismissed the unit of a currency like `GBp`.
@@ -88,6 +92,8 @@ impl Default for Qualifiers {
                 Qualifier::new(CURRENCY_COLUMN.name, true),
                 Qualifier::new(AS_OF_COLUMN.name, false),
             ],
+            dated_columns: Vec::new(),
+            repeated_days: Vec::new(),
             format_currencies: FormatCurrencies::default(),
             stated_currencies: Vec::new(),
             is_minor_unit_accepted: false,
@@ -195,10 +201,10 @@ impl Qualifiers {
         self.format_currencies.check_uniformity()
     }
 
-    /// Takes those of `columns` that have currencies or one date, or a heading for either, and removes the
+    /// Takes those of `columns` that have currencies or dates, or a heading for either, and removes the
     /// latter from `ignored_columns`. Refuses a mix of currencies or as-of times. The two flags say
     /// whether currencies and dates are searched. `headings` are those of the amounts and of the currency that
-    /// [`Self::add_row`] got. Beside a currency that is named after the amounts, an unknown heading may have a mix.
+    /// [`Self::add_row`] got.
     pub(crate) fn add_other_columns(
         &mut self,
         columns: &[&OtherColumn],
@@ -206,86 +212,140 @@ impl Qualifiers {
         [has_currencies, has_dates]: [bool; 2],
         ignored_columns: &mut Vec<String>,
     ) -> Result<(), LineError> {
-        let is_own = |heading: &str| is_own_currency_heading(heading, amount_heading);
-        let has_own_currency = self.columns[0].first_value.is_some() && is_own(currency_heading)
+        let is_own = |heading: &str| {
+            is_own_currency_heading(heading, amount_heading)
+                || is_currency_of_amounts(heading, amount_heading)
+        };
+        let has_currency = self.columns[0].first_value.is_some();
+        // Every row of a bank has its reporting currency, whatever that of the amount is.
+        let has_own_currency = has_currency
+            && !matches_column(currency_heading, "reporting_currency")
             || (columns.iter()).any(|column| is_own(&column.heading) && column.has_currencies());
-        let mut dated_columns = Vec::new();
+        let describes_other_numbers = |heading: &str| {
+            (has_currency || has_own_currency)
+                && !is_own(heading)
+                && (columns.iter()).any(|column| {
+                    is_currency_of_amounts(heading, &column.heading) && column.has_numbers()
+                })
+        };
         for column in columns {
-            let find_alias = |kind: Column| {
-                (kind.iter_headings()).find(|name| matches_column(&column.heading, name))
-            };
+            let heading = &column.heading;
+            let find_alias =
+                |kind: Column| (kind.iter_headings()).find(|name| matches_column(heading, name));
             let aliases = (
                 find_alias(CURRENCY_COLUMN).filter(|_| has_currencies),
                 find_alias(AS_OF_COLUMN).filter(|_| has_dates),
             );
             if aliases != (None, None) {
-                ignored_columns.retain(|heading| *heading != column.heading);
+                ignored_columns.retain(|other| other != heading);
             }
             let mut qualifier = match aliases {
                 (Some(name), _) => Qualifier::new(name, true),
                 (_, Some(name)) => Qualifier::new(name, false),
+                _ if describes_other_numbers(heading) => continue,
                 _ if has_currencies && column.has_currencies() => {
                     Qualifier::new(column.get_name(CURRENCY_COLUMN.name), true)
                 }
-                _ => {
-                    let date = column.find_only_date().filter(|_| has_dates);
-                    dated_columns.extend(date.map(|date| (column, date)));
+                _ if has_dates => {
+                    let build_day = |(line, text)| Qualifier::from_day(column, line, text);
+                    (self.dated_columns).extend(column.find_only_date().map(build_day));
+                    let days = (column.repeated_days.iter()).map(|(line, text)| (*line, &**text));
+                    self.repeated_days.extend(days.map(build_day));
                     continue;
                 }
+                _ => continue,
             };
             let outcome = column.iter_values().try_for_each(|(line, text)| {
                 (qualifier.merge_value(line, text)).map_err(|kind| kind.attach_line(line))
             });
-            let may_have_mix =
-                has_own_currency && aliases == (None, None) && !is_own(&column.heading);
+            let may_have_mix = has_own_currency
+                && aliases == (None, None)
+                && !is_own(heading)
+                && !is_currency_of_any_amounts(heading);
             match outcome {
                 Ok(()) => self.columns.push(qualifier),
                 Err(_) if may_have_mix => {}
                 Err(error) => return Err(error),
             }
         }
-        // The start and the end of a file's only loan are no dates of the file.
-        if dated_columns.len() > 1 {
-            dated_columns.retain(|(column, _)| column.table_row_count > 1);
+        // The start and the end of a file's only loan are no dates of the file, and neither is its later maturity.
+        if columns.iter().all(|column| column.table_row_count <= 1) {
+            match self.dated_columns.len() {
+                1 => self.columns.append(&mut self.dated_columns),
+                _ => self.dated_columns.clear(),
+            }
         }
-        (self.columns).extend(
-            dated_columns
-                .into_iter()
-                .map(|(column, (line, text))| Qualifier {
-                    first_value: Some((line, text.to_owned())),
-                    day_zone: Some(TimeZone::UTC),
-                    rank: DateRank::Unlabelled,
-                    ..Qualifier::new(column.get_name(AS_OF_COLUMN.name), false)
-                }),
-        );
         Ok(())
     }
 
+    /// Refuses a table that repeats its rows for several days up to `as_of`, unless an as-of column dates each row.
+    fn check_repeated_days(&self, as_of: Timestamp) -> Result<(), LineError> {
+        let is_past = |time: &StatedTime| time.contains_time(as_of) || time.is_recent_day(as_of);
+        let first = (self.repeated_days.iter())
+            .find(|day| day.list_times().iter().any(is_past))
+            .filter(|_| self.columns[1].first_value.is_none() || self.columns[1].is_time_of_day());
+        let Some(mut first) = first.cloned() else {
+            return Ok(());
+        };
+        let name = first.name.clone();
+        (self.repeated_days.iter().filter(|day| day.name == name))
+            .filter_map(|day| day.first_value.as_ref())
+            .try_for_each(|(line, text)| {
+                (first.merge_value(*line, text)).map_err(|kind| kind.attach_line(*line))
+            })
+    }
+
     /// Refuses a file whose clearest dates contradict `as_of`. Of those that may be about something else, the first
-    /// labelled one must match. Unlabelled ones contradict it only if one is shortly before it and none matches.
+    /// labelled one must match.
     fn check_dates(&self, as_of: Timestamp) -> Result<(), LineError> {
-        let is_time_of_day =
-            |date: &&Qualifier| matches!(date.list_times()[..], [StatedTime::SecondOfDay(_), ..]);
+        self.check_repeated_days(as_of)?;
         let (times, mut dates): (Vec<_>, Vec<_>) = (self.columns.iter())
             .filter(|column| !column.is_currency && column.first_value.is_some())
-            .partition(is_time_of_day);
+            .partition(|date| date.is_time_of_day());
         let rank = dates.iter().map(|date| date.rank).max();
         dates.retain(|date| Some(date.rank) == rank);
-        let is_match =
-            |date: &Qualifier| (date.list_times().iter()).any(|time| time.contains_time(as_of));
-        let is_outdated =
-            |date: &Qualifier| (date.list_times().iter()).any(|time| time.is_recent_day(as_of));
         match rank {
             Some(DateRank::Labelled) => dates.truncate(1),
-            Some(DateRank::Unlabelled) if dates.iter().any(|date| is_match(date)) => dates.clear(),
-            Some(DateRank::Unlabelled) => dates.retain(|date| is_outdated(date)),
+            Some(DateRank::Unlabelled) | None => dates = self.select_unlabelled_dates(dates, as_of),
             _ => {}
         }
-        let contradiction = dates.into_iter().chain(times).find(|date| !is_match(date));
+        let contradiction = (dates.into_iter().chain(times)).find(|date| !date.matches_time(as_of));
         contradiction.map_or(Ok(()), |date| {
             let expected = format!("{as_of:.0} or its date without a time");
             Err(date.build_error(expected, !date.list_times().is_empty()))
         })
+    }
+
+    /// Returns those of the `titles` and the dated columns that are shortly before `as_of`, and the columns
+    /// shortly after it, unless one is the job's. A later title may be the date of printing. A column with another
+    /// time of day than the job's may be the time of the export, and so counts only if it is earlier.
+    fn select_unlabelled_dates<'a>(
+        &'a self,
+        mut titles: Vec<&'a Qualifier>,
+        as_of: Timestamp,
+    ) -> Vec<&'a Qualifier> {
+        let is_export_time = |column: &&Qualifier| {
+            let is_due_time = |time: &StatedTime| time.contains_time(as_of);
+            is_timestamp(column.get_text())
+                && !parse_times(column.get_text(), true).iter().any(is_due_time)
+        };
+        let days = || (self.dated_columns.iter()).filter(|column| !is_export_time(column));
+        if (titles.iter().copied().chain(days())).any(|date| date.matches_time(as_of)) {
+            return Vec::new();
+        }
+        titles.extend(&self.dated_columns);
+        titles.retain(|date| {
+            date.list_times()
+                .iter()
+                .any(|time| time.is_recent_day(as_of))
+        });
+        // A timestamp of the job's day confirms no day, but contradicts a later one.
+        if !(self.dated_columns.iter()).any(|column| column.matches_time(as_of)) {
+            titles.extend(
+                days().filter(|day| day.list_times().iter().any(|time| time.is_next_day(as_of))),
+            );
+        }
+        titles
     }
 
     /// Refuses a file that contradicts the `currency` or the `as_of` time of its job.
@@ -326,9 +386,31 @@ impl Qualifier {
         }
     }
 
+    /// Returns the date `text` at `line` of a `column` that has no heading of an as-of time.
+    fn from_day(column: &OtherColumn, line: usize, text: &str) -> Self {
+        Self {
+            first_value: Some((line, text.to_owned())),
+            day_zone: Some(TimeZone::UTC),
+            rank: DateRank::Unlabelled,
+            ..Self::new(column.get_name(AS_OF_COLUMN.name), false)
+        }
+    }
+
+    fn get_text(&self) -> &str {
+        self.first_value.as_ref().map_or("", |(_, text)| text)
+    }
+
+    fn is_time_of_day(&self) -> bool {
+        matches!(self.list_times()[..], [StatedTime::SecondOfDay(_), ..])
+    }
+
+    fn matches_time(&self, as_of: Timestamp) -> bool {
+        (self.list_times().iter()).any(|time| time.contains_time(as_of))
+    }
+
     /// Returns every reading of the value as a time.
     fn list_times(&self) -> Vec<StatedTime> {
-        let text = self.first_value.as_ref().map_or("", |(_, text)| text);
+        let text = self.get_text();
         match &self.day_zone {
             Some(zone) => parse_days(text, zone),
             None => parse_times(text, self.has_date_heading),

@@ -120,18 +120,44 @@ pub(crate) fn find_other_code(word: &str) -> Option<&'static str> {
 
 /// Returns whether the cell `text` is nothing but the code, the symbol or the name of a currency.
 pub(crate) fn is_currency_cell(text: &str) -> bool {
-    let word = text.to_lowercase();
-    find_other_code(text).is_some()
-        || is_minor_unit(text)
-        || find_label(&word).is_some() && split_compound(&word).is_none()
+    find_other_code(text).is_some() || is_minor_unit(text) || find_cell_label(text).is_some()
+}
+
+/// Returns the label of a cell such as `usd`, `$`, `US Dollar` or `USD US Dollar`.
+fn find_cell_label(text: &str) -> Option<String> {
+    let text = text.to_lowercase();
+    let words = text
+        .split(' ')
+        .filter(|word| !contains_word(NAME_PREFIXES, word));
+    let labels = words.map(|word| find_label(word).filter(|_| split_compound(word).is_none()));
+    let labels = Option::<Vec<_>>::from_iter(labels)?;
+    let first = labels.first()?;
+    (labels[1..].iter().all(|label| matches_label(first, label))).then(|| first.clone())
+}
+
+/// Returns the code and the description of a cell such as `SEK - Swedish Krona` or `Schwedische Krone (SEK)`.
+pub(crate) fn split_described_code(text: &str) -> Option<(&str, &str)> {
+    let mut parts = [" - ", " – ", ": ", " ("]
+        .iter()
+        .filter_map(|mark| text.split_once(mark));
+    let (first, second) = parts.next()?;
+    let is_code = |word: &str| find_currency_code(word).or(find_other_code(word)) == Some(word);
+    // `EUR - USD` is a pair of currencies, and `EUR (000)` and `EUR - thousands` are units.
+    let is_description = |text: &str| {
+        !iter_words(text).any(|word| is_code(word) || is_scale(word) || is_minor_unit(word))
+    };
+    let second = second.trim_end_matches(')');
+    [(first, second), (second, first)]
+        .into_iter()
+        .find(|(code, description)| is_code(code) && is_description(description))
 }
 
 /// Returns whether the cell `text` can stand for the currency `code`.
 pub(crate) fn matches_currency(text: &str, code: &str) -> bool {
+    let text = split_described_code(text).map_or(text, |(code, _)| code);
     text.eq_ignore_ascii_case(code)
-        || is_currency_cell(text)
-            && find_label(&text.to_lowercase())
-                .is_some_and(|label| matches_label(&code.to_ascii_uppercase(), &label))
+        || find_cell_label(text)
+            .is_some_and(|label| matches_label(&code.to_ascii_uppercase(), &label))
 }
 
 /// Returns the part of a `heading` like `limit_currency` or `LimitCcyCode` that names some amounts.
@@ -149,6 +175,22 @@ pub(crate) fn find_currency_subject(heading: &str) -> Option<String> {
 pub(crate) fn is_own_currency_heading(heading: &str, amount_heading: &str) -> bool {
     let amounts = String::from_iter(iter_words(&amount_heading.to_lowercase()));
     find_currency_subject(heading) == Some(amounts)
+}
+
+/// Returns whether `heading` is like `loan_ccy`, and `amount_heading` like `loan` or `loan_amount`.
+pub(crate) fn is_currency_of_amounts(heading: &str, amount_heading: &str) -> bool {
+    let amounts = String::from_iter(iter_words(&amount_heading.to_lowercase()));
+    find_currency_subject(heading).is_some_and(|subject| {
+        let rest = amounts
+            .strip_prefix(&subject)
+            .filter(|_| !subject.is_empty());
+        rest.is_some_and(|rest| rest.is_empty() || contains_word(AMOUNT_WORDS, rest))
+    })
+}
+
+/// Returns whether `heading` is like `amount_currency`, which may describe any amounts.
+pub(crate) fn is_currency_of_any_amounts(heading: &str) -> bool {
+    find_currency_subject(heading).is_some_and(|subject| contains_word(AMOUNT_WORDS, &subject))
 }
 
 /// Returns the labels of the currencies in a title, if it states one of them for the amounts, as

@@ -12,6 +12,8 @@ const SECONDS_PER_DAY: i64 = 86_400;
 
 /// It includes the file of the previous annual report. An older date is rather that of a law or a template, or a code.
 const RECENT_DAY_COUNT: i64 = 400;
+/// It includes the current file at a late submission for the end of a month. A later date is rather a maturity.
+const NEXT_DAY_COUNT: i64 = 31;
 
 /// `01/02/2027` has two readings. It contradicts a job only if both do.
 const DATE_FORMATS: [&str; 23] = [
@@ -82,6 +84,12 @@ impl StatedTime {
         matches!(*self, Self::Day(start) if (1..=RECENT_DAY_COUNT).contains(&count_days(start)))
     }
 
+    /// Returns whether this is one of the [`NEXT_DAY_COUNT`] days after that of `time`.
+    pub(crate) fn is_next_day(&self, time: Timestamp) -> bool {
+        let seconds = 1..=NEXT_DAY_COUNT * SECONDS_PER_DAY;
+        matches!(*self, Self::Day(start) if seconds.contains(&(start - time.as_second())))
+    }
+
     pub(crate) fn contains_time(&self, time: Timestamp) -> bool {
         match *self {
             Self::Day(start) => (start..start + SECONDS_PER_DAY).contains(&time.as_second()),
@@ -148,12 +156,17 @@ pub(crate) fn parse_times(text: &str, is_midnight_a_day: bool) -> Vec<StatedTime
 /// Returns whether `text` is a date from 2000 to 2099. Other years are codes, or stand for a missing date.
 pub(crate) fn is_date(text: &str) -> bool {
     const SECONDS: std::ops::Range<i64> = 946_684_800..4_102_444_800;
-    // `1.10.12` is a version.
-    text.len() >= "06JAN27".len() + usize::from(text.contains('.'))
-        && text.matches(char::is_numeric).count() >= 4
+    is_date_of_any_year(text)
         && parse_dated_times(text, false).iter().any(|time| {
             matches!(time, StatedTime::Day(second) | StatedTime::Second(second) if SECONDS.contains(second))
         })
+}
+
+pub(crate) fn is_date_of_any_year(text: &str) -> bool {
+    // `1.10.12` is a version.
+    text.len() >= "06JAN27".len() + usize::from(text.contains('.'))
+        && text.matches(char::is_numeric).count() >= 4
+        && !parse_dated_times(text, false).is_empty()
 }
 
 /// Rewrites the notations that differ from another one only in their order or separators.

@@ -2,6 +2,7 @@
 
 mod arrays;
 mod clauses;
+mod day_sample;
 mod general_notes;
 mod marks;
 mod other_columns;

@@ -1,7 +1,11 @@
 //! The distinct values of the columns that are not read, which may state a scale, a sign, a currency or a date.
 
+use super::day_sample::DaySample;
+use crate::amount::is_numeric;
 use crate::group_ids::is_placeholder;
-use crate::stated_currencies::{find_other_code, is_currency_cell, is_same_text};
+use crate::stated_currencies::{
+    find_other_code, is_currency_cell, is_same_text, split_described_code,
+};
 use crate::stated_times::is_date;
 use crate::table::TableSummary;
 use crate::table::cell::MAX_EXAMINED_BYTES;
@@ -35,6 +39,8 @@ pub(crate) struct OtherColumn {
     pub(super) further_row_count: usize,
     /// The number of all rows with a nonzero amount.
     pub(crate) table_row_count: usize,
+    /// The first line and the text of each day for which the table repeats its rows.
+    pub(crate) repeated_days: Vec<(usize, String)>,
     /// Whether it has no heading and follows the columns that are read, as a table of rates may.
     is_beside_table: bool,
     /// Whether most rows have further values, so that the remaining rows are not examined.
@@ -66,8 +72,30 @@ impl OtherColumn {
         let currencies = Vec::from_iter(texts.filter(|text| is_currency_cell(text)));
         let is_rare_code = matches!(currencies[..], [text] if find_other_code(text).is_some());
         !self.is_beside_table
-            && (2 * currencies.len() > self.iter_values().count()
+            && (self.has_described_codes()
+                || 2 * currencies.len() > self.iter_values().count()
                 || !is_rare_code && self.has_majority(|value| is_currency_cell(&value.text)))
+    }
+
+    /// Returns whether all values are like `SEK - Swedish Krona`, with one description per code. The books
+    /// `EUR - Rates`, `EUR - Credit` and `USD - Rates` are not.
+    fn has_described_codes(&self) -> bool {
+        let pairs = self
+            .iter_values()
+            .map(|(_, text)| split_described_code(text));
+        Option::<Vec<_>>::from_iter(pairs).is_some_and(|pairs| {
+            let is_unique = |(code, name): &(&str, &str)| {
+                (pairs.iter())
+                    .filter(|other| other.0 == *code || other.1 == *name)
+                    .count()
+                    == 1
+            };
+            !pairs.is_empty() && pairs.iter().all(is_unique)
+        })
+    }
+
+    pub(crate) fn has_numbers(&self) -> bool {
+        self.iter_values().next().is_some() && self.iter_values().all(|(_, text)| is_numeric(text))
     }
 
     /// Returns the line and the text of the column's only value, if that is a date and most rows have it.
@@ -110,18 +138,21 @@ impl OtherColumn {
 pub(super) struct OtherColumns {
     columns: Vec<OtherColumn>,
     row_count: usize,
+    day_sample: DaySample,
 }
 
 impl OtherColumns {
-    /// Counts a row whose amount has the sign of `amount`.
+    /// Counts a row of the counterparty with `id_hash`, whose amount has the sign of `amount`.
     #[inline]
-    pub(super) fn start_row(&mut self, amount: i64) {
+    pub(super) fn start_row(&mut self, id_hash: u64, amount: i64) {
+        self.day_sample.start_row(id_hash);
         self.row_count += usize::from(amount != 0);
     }
 
     /// Takes a cell with content, of a row whose amount has the sign of `amount`.
     #[inline]
     pub(super) fn add_cell(&mut self, line: usize, index: usize, text: &str, amount: i64) {
+        self.day_sample.add_cell(line, index, text);
         let column = self.get_column(index);
         if column.is_free_text {
             return;
@@ -161,6 +192,7 @@ impl OtherColumns {
         let last_index = summary.column_indices.iter().flatten().max();
         for (index, column) in self.columns.iter_mut().enumerate() {
             column.table_row_count = self.row_count;
+            column.repeated_days = self.day_sample.list_repeated_days(index);
             column.is_beside_table = column.heading.is_empty() && Some(&index) > last_index;
         }
         self.columns

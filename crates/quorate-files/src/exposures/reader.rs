@@ -252,7 +252,7 @@ impl<'a> ExposureReader<'a> {
             };
         }
         let other_columns = &mut self.term_checks.other_columns;
-        other_columns.start_row(amount_sign);
+        other_columns.start_row(record.id_hash, amount_sign);
         marks.start_row(record.line, id.text, record.id_hash);
         (row.visit_ignored_cells)(&mut |column_index, text| {
             if !text.is_empty() {

@@ -2,6 +2,7 @@
 //! Every reader of amounts runs them.
 
 use super::other_columns::{OtherColumn, OtherColumns};
+use super::rows::hash_cell;
 use super::signs::{check_sign_column, refuse_format_sign};
 use super::statements::{Notes, Scope, Statement, list_statements};
 use super::units::{UnitReader, UnitSource, check_scale_column, list_unit_currencies};
@@ -195,7 +196,7 @@ pub(crate) fn check_value_column(
                     .map_err(|kind| kind.attach_line(line));
             }
             let sign = get_text_sign(value.text);
-            checks.other_columns.start_row(sign);
+            checks.other_columns.start_row(hash_cell(0, key.text), sign);
             (row.visit_ignored_cells)(&mut |index, text| {
                 if !text.is_empty() {
                     checks.other_columns.add_cell(line, index, text, sign);

@@ -19,12 +19,11 @@ fn a_unit_in_unknown_words_is_refused() {
     assert_ne!(amounts, "[A 5.00]", "the unit is lost");
 }
 
-/// The key has been changed to 25, for which a spreadsheet computes 7. The reader computes no approximate lookup.
+/// The rate has been changed to 25%, for which a spreadsheet computes 8. The reader does not compute `NPV`.
 #[test]
 #[should_panic(expected = "the outdated value counts")]
 fn an_outdated_value_of_any_function_is_refused() {
-    let rows = "A|=LOOKUP(C2,{0,20},{5,7})->5|25";
-    let bytes = build_workbook(&[&format!("counterparty_id|exposure|key\n{rows}")]);
+    let bytes = build_workbook(&["counterparty_id|exposure|rate\nA|=NPV(C2,10)->5|0.25"]);
     let amounts = read_amounts(bytes, json!({}));
     assert_ne!(amounts, "[A 5.00]", "the outdated value counts");
 }
@@ -38,24 +37,17 @@ fn a_date_with_an_unknown_month_name_is_checked() {
     assert_ne!(outcome, "[A 5.00]", "the date is not checked");
 }
 
+/// With the headings `last_trade` and `period_start,period_end`, the same cells are valid.
 #[test]
 #[should_panic(expected = "each file is accepted")]
-fn an_unknown_column_with_other_days_or_named_currencies_is_refused() {
-    let columns = [
-        ("Stichtag", "05.01.2027", "06.01.2027"),
-        ("Stichtag", "07.01.2027", "07.01.2027"),
-        (
-            "DT,loaded",
-            "2027-01-05,2027-01-06",
-            "2027-01-05,2027-01-06",
-        ),
-        ("Curr", "EUR - Euro", "USD - US Dollar"),
+fn outdated_rows_beside_the_day_of_the_job_are_refused() {
+    let files = [
+        "Stichtag\nA,2,05.01.2027\nA,3,06.01.2027",
+        "DT,loaded\nA,2,2027-01-05,2027-01-06\nA,3,2027-01-05,2027-01-06",
     ];
-    let is_refused = |(heading, first, second)| {
-        let text = format!("counterparty_id,exposure,{heading}\nA,2,{first}\nA,3,{second}\n");
-        read_amounts(text, json!({})) != "[A 5.00]"
-    };
-    assert!(columns.into_iter().any(is_refused), "each file is accepted");
+    let is_refused =
+        |text| read_amounts(format!("counterparty_id,exposure,{text}"), json!({})) != "[A 5.00]";
+    assert!(files.into_iter().any(is_refused), "each file is accepted");
 }
 
 #[test]

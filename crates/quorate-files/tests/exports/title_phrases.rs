@@ -197,3 +197,27 @@ fn a_term_or_a_product_is_no_sign() {
         ("exposure,posting_type\nA,2,Credit\nA,3,Credit\n", sign),
     ]);
 }
+
+#[test]
+fn a_title_with_an_earlier_day_is_refused_whatever_its_words_are() {
+    let titles = "Report for large exposures as of DATE|Acme report for the exposures as of DATE|\
+        Return on large exposures as of DATE|Next Bank exposures as of DATE|\
+        Bank for Trade exposures as of DATE|Exposures to banks as of DATE|As of DATE amounts are in EUR|\
+        As of DATE, guarantees are included|Exposures as of DATE (previous day)|As of,DATE,2027-01-06|\
+        Exposures as of DATE and 2027-01-06|Exposures as of DATE were restated|As of,DATE,EUR/USD,1.08";
+    let titles = titles.replace("DATE", "2027-01-05");
+    assert_titles(&titles, "does not match the job");
+    let titles = titles.replace('|', "\nFX rates as of 2027-01-06|");
+    assert_titles(&titles, "does not match the job");
+}
+
+#[test]
+fn the_date_of_something_related_to_the_exposures_yields_to_their_own() {
+    let titles = "Tier 1 capital for large exposures|Reconciled to exposures|Delta to exposures|\
+        Supersedes the exposures report|Next exposures report";
+    let dates = " as of 2027-01-05\nAs of 2027-01-06";
+    assert_titles(
+        &(titles.replace('|', &format!("{dates}|")) + dates),
+        AMOUNTS,
+    );
+}

@@ -228,3 +228,18 @@ fn an_index_without_a_heading_may_have_the_currencies() {
         read_amounts(format!(",counterparty_id,exposure{text}\n"), json!({}))
     });
 }
+
+#[test]
+fn a_denomination_beside_the_currency_of_the_amounts_is_that_of_the_instrument() {
+    assert_csv_cases(&[
+        (
+            "exposure,currency,denomination\nA,2,EUR,USD\nA,3,EUR,EUR\n",
+            AMOUNTS,
+        ),
+        ("exposure,denomination\nA,2,USD\nA,3,EUR\n", "differs from"),
+        (
+            "exposure,reporting_currency,unit\nA,5,EUR,USD\n",
+            "does not match the job",
+        ),
+    ]);
+}

@@ -175,3 +175,130 @@ fn the_currency_that_is_named_after_the_amounts_settles_a_mix_in_another_column(
     ];
     assert_column_cases("currency=", &cases);
 }
+
+#[test]
+fn a_currency_is_recognized_beside_its_name() {
+    let cases = [
+        ("Curr|EUR - Euro|USD - US Dollar", "differs from"),
+        (
+            "Whg|Schwedische Krone (SEK)|Schwedische Krone (SEK)",
+            MISMATCH,
+        ),
+        ("Curr|978 - EUR|840 - USD", "differs from"),
+        ("Curr|Euro|Japanese Yen", "differs from"),
+        ("Curr|USD US Dollar|USD US Dollar", MISMATCH),
+        ("currency|USD (US Dollar)|USD (US Dollar)", MISMATCH),
+        ("currency|EUR - Euro|EUR - Euro", AMOUNTS),
+        ("Curr|Euro (EUR)|Euro (EUR)", AMOUNTS),
+        ("book|USD - Rates|JPY - Rates", AMOUNTS),
+        ("book|USD - Rates|USD - Credit", AMOUNTS),
+        ("pair|USD - JPY|GBP CHF", AMOUNTS),
+        ("index|USD-SOFR|GBP-SONIA", AMOUNTS),
+        ("branch|MAD - Madrid|BCN - Barcelona", AMOUNTS),
+    ];
+    assert_column_cases("currency=", &cases);
+}
+
+#[test]
+fn the_currency_of_other_numbers_refuses_no_file_that_has_its_own() {
+    let cases = [
+        ("currency,original_currency|EUR,USD|EUR,JPY", AMOUNTS),
+        ("ccy,limit,limit_ccy|EUR,9,USD|EUR,8,USD", AMOUNTS),
+        (
+            "reporting_currency,OrigAmt,OrigCcy|EUR,9,USD|EUR,8,JPY",
+            AMOUNTS,
+        ),
+        ("reporting_currency,Curr|EUR,USD|EUR,JPY", "differs"),
+        (
+            "reporting_currency,loan_id,loan_ccy|EUR,9,USD|EUR,8,JPY",
+            "differs",
+        ),
+        (
+            "reporting_currency,book,book_ccy|EUR,FX,USD|EUR,IR,JPY",
+            "differs",
+        ),
+        ("currency,amount_currency|EUR,USD|EUR,JPY", "differs"),
+        ("currency,Curr|EUR,USD|EUR,USD", MISMATCH),
+        ("limit,limit_ccy|9,USD|8,JPY", "differs"),
+    ];
+    assert_column_cases("currency=", &cases);
+}
+
+#[test]
+fn a_column_whose_only_day_is_shortly_after_the_job_is_refused() {
+    let cases = [
+        ("Stichtag|07.01.2027|07.01.2027", MISMATCH),
+        ("DT|20270131|20270131", MISMATCH),
+        ("maturity|2027-03-31|2027-03-31", AMOUNTS),
+        ("loaded|2027-01-07 06:12:33|2027-01-07 06:12:33", AMOUNTS),
+        (
+            "DT,loaded|2027-01-06,2027-01-07|2027-01-06,2027-01-07",
+            AMOUNTS,
+        ),
+        ("Stichtag 06.01.2027#loaded|2027-01-07|2027-01-07", AMOUNTS),
+        ("Printed 2027-01-07#x||", AMOUNTS),
+    ];
+    assert_column_cases("as_of=", &cases);
+    assert_csv_cases(&[("exposure,maturity\nA,5,2027-01-15", "[A 5.00]")]);
+}
+
+#[test]
+fn the_time_of_the_export_confirms_no_earlier_day() {
+    for (time, expected) in [("06:12:33", MISMATCH), ("17:00:00", AMOUNTS)] {
+        let row = format!("2027-01-05,2027-01-06 {time}");
+        assert_column_cases("as_of=", &[(&format!("DT,TS|{row}|{row}"), expected)]);
+    }
+}
+
+#[test]
+fn a_labelled_date_of_any_year_must_match() {
+    let cases = [
+        ("As of 1999-12-31#x||", MISMATCH),
+        ("Exposures as of 31.12.2199#x||", MISMATCH),
+        ("Founded 1999-12-31#x||", AMOUNTS),
+    ];
+    assert_column_cases("as_of=", &cases);
+}
+
+/// Returns the refusal of a table with 300 counterparties. `list_days` returns the days of each one's rows.
+fn find_day_refusal(list_days: impl Fn(usize) -> Vec<String>, is_by_day: bool) -> Option<String> {
+    let rows = (0..300).flat_map(|id| list_days(id).into_iter().map(move |day| (day, id)));
+    let mut rows = Vec::from_iter(rows.zip(0usize..));
+    if is_by_day {
+        rows.sort();
+    }
+    let rows = (rows.iter())
+        .map(|((day, id), index)| format!("C{id},{}.37,{day}\n", 1009 + index * index % 7919));
+    let text = format!("counterparty_id,exposure,DT\n{}", String::from_iter(rows));
+    let exposures = Exposures::parse_bytes("bank", text.as_bytes()).unwrap();
+    let outcome = exposures.check_qualifiers(None, Some(SystemTime::UNIX_EPOCH + AS_OF_TIME));
+    outcome.err().map(|error| error.to_string())
+}
+
+#[test]
+fn a_table_that_repeats_its_rows_for_several_days_is_refused() {
+    let list_days = |month, days: std::ops::RangeInclusive<usize>| {
+        Vec::from_iter(days.map(|day| format!("{month}-{day:02}")))
+    };
+    for is_by_day in [false, true] {
+        for (month, days) in [("2027-01", 5..=6), ("2027-01", 6..=7), ("2026-12", 1..=31)] {
+            // Every 20th counterparty is new on the last day.
+            let list_rows = |id: usize| match id % 20 {
+                0 => list_days(month, *days.end()..=*days.end()),
+                _ => vec![list_days(month, days.clone()); 1 + id % 3].concat(),
+            };
+            let refusal = find_day_refusal(list_rows, is_by_day).unwrap_or_default();
+            assert!(
+                refusal.contains("differs from"),
+                "{month} {days:?}: {refusal}"
+            );
+        }
+        let list_trade_days = |id: usize| {
+            let bits = (id as u64 + 1).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 40;
+            Vec::from_iter((0..2).map(|row| format!("2027-01-0{}", 5 + (bits >> row & 1))))
+        };
+        assert_eq!(find_day_refusal(list_trade_days, is_by_day), None);
+        let list_maturities = |_| list_days("2027-01", 20..=22);
+        assert_eq!(find_day_refusal(list_maturities, is_by_day), None);
+    }
+}

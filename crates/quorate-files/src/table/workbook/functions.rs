@@ -1,4 +1,4 @@
-//! The functions that the evaluator computes: arithmetic, conditions, text and exact lookups.
+//! The functions that the evaluator computes: arithmetic, conditions, text and lookups.
 
 use super::evaluator::{
     Evaluator, RELATIVE_TOLERANCE, SheetRange, Tokens, concatenate_values, convert_text,
@@ -24,18 +24,45 @@ impl<'a> Evaluator<'a> {
         let function = function.to_ascii_uppercase();
         let function = function.trim_start_matches("_XLFN.");
         Some(match (function, arguments) {
-            ("SUM" | "MIN" | "MAX", _) => {
+            ("SUM" | "MIN" | "MAX" | "PRODUCT" | "AVERAGE", _) => {
                 Value::Number(self.aggregate_numbers(function, arguments)?)
             }
             ("ABS", [value]) => Value::Number(self.evaluate_number(value)?.abs()),
-            ("ROUND", [value, place_count]) => {
+            ("ROUND" | "ROUNDUP" | "ROUNDDOWN" | "TRUNC" | "INT", [value, place_count @ ..]) => {
                 let value = self.evaluate_number(value)?;
-                let factor = 10f64.powi(self.evaluate_number(place_count)? as i32);
-                let scaled = value * factor;
-                // Spreadsheets differ on a value that is a half apart from its noise.
-                let distance = (scaled.fract().abs() - 0.5).abs();
-                (distance > 1e-12 * self.magnitude * factor)
-                    .then(|| Value::Number(scaled.round() / factor))?
+                let factor = match place_count {
+                    [] if matches!(function, "TRUNC" | "INT") => 1.0,
+                    [count] if function != "INT" => 10f64.powi(self.evaluate_number(count)? as i32),
+                    _ => return None,
+                };
+                let round_number = |number: f64| match function {
+                    "ROUND" => number.round(),
+                    "ROUNDUP" => number.abs().ceil().copysign(number),
+                    "INT" => number.floor(),
+                    _ => number.trunc(),
+                };
+                // Spreadsheets differ on a value that only its noise separates from another result.
+                let noise = 1e-12 * self.magnitude * factor;
+                let [low, high] = [-noise, noise].map(|error| round_number(value * factor + error));
+                (low == high).then_some(Value::Number(low / factor))?
+            }
+            ("SUMPRODUCT", [first, others @ ..]) => {
+                let mut products = self.read_numbers(first)?;
+                for argument in others {
+                    let factors = self.read_numbers(argument)?;
+                    (factors.len() == products.len()).then_some(())?;
+                    (products.iter_mut().zip(factors))
+                        .for_each(|(product, factor)| *product *= factor);
+                }
+                for &product in &products {
+                    self.convert_number(&Value::Number(product))?;
+                }
+                Value::Number(products.iter().sum())
+            }
+            ("LOOKUP", [key, keys, values]) => {
+                let (keys, values) = (self.read_numbers(keys)?, self.read_numbers(values)?);
+                let offset = self.find_sorted_offset(key, &keys)?;
+                (keys.len() == values.len()).then(|| Value::Number(values[offset]))?
             }
             ("TRUE" | "FALSE", [[]]) => Value::Boolean(function == "TRUE"),
             ("IF", [condition, if_true, if_false]) => match self.evaluate_condition(condition)? {
@@ -79,12 +106,11 @@ impl<'a> Evaluator<'a> {
                     _ => return None,
                 })
             }
-            ("VLOOKUP", [key, table, column_number, is_sorted]) => {
+            ("VLOOKUP", [key, table, column_number, is_sorted @ ..]) => {
                 let table = self.parse_whole_range(table)?;
-                self.require_exact_match(is_sorted)?;
                 let (mut keys, column_offset) = (table, self.evaluate_count(column_number)? - 1);
                 keys.last.0 = keys.first.0;
-                match self.find_offset(key, keys)? {
+                match self.find_match(key, keys, is_sorted)? {
                     Some(offset) => self.read_at_offset(table, (column_offset, offset))?,
                     None => Value::NotFound,
                 }
@@ -106,9 +132,8 @@ impl<'a> Evaluator<'a> {
                     (None, [fallback, ..]) => self.evaluate_expression(fallback)?,
                 }
             }
-            ("MATCH", [key, keys, match_type]) => {
-                self.require_exact_match(match_type)?;
-                (self.find_offset(key, self.parse_whole_range(keys)?)?)
+            ("MATCH", [key, keys, match_type @ ..]) => {
+                (self.find_match(key, self.parse_whole_range(keys)?, match_type)?)
                     .map_or(Value::NotFound, |offset| Value::Number(offset as f64 + 1.0))
             }
             ("INDEX", [table, row_number, column_number @ ..]) => {
@@ -137,9 +162,61 @@ impl<'a> Evaluator<'a> {
             .then_some(number != 0.0)
     }
 
-    /// Returns `None` unless the last argument of a lookup is 0, `FALSE` or empty.
-    fn require_exact_match(&mut self, tokens: Tokens<'_>) -> Option<()> {
-        (tokens.is_empty() || !self.evaluate_condition(tokens)?).then_some(())
+    /// Returns [`Self::find_offset`], or [`Self::find_sorted_offset`] if the optional argument `match_type` is absent or 1.
+    fn find_match(
+        &mut self,
+        key: Tokens<'_>,
+        keys: SheetRange,
+        match_type: &[Tokens<'_>],
+    ) -> Option<Option<usize>> {
+        let match_type = match match_type {
+            [] => 1.0,
+            [[]] => 0.0,
+            [tokens] => self.evaluate_number(tokens)?,
+            _ => return None,
+        };
+        if match_type == 0.0 {
+            return self.find_offset(key, keys);
+        }
+        let keys = self.read_number_range(keys).filter(|_| match_type == 1.0)?;
+        self.find_sorted_offset(key, &keys).map(Some)
+    }
+
+    /// Returns the offset of the last of `keys` that is at most `key`. Spreadsheets differ unless `keys` ascend.
+    fn find_sorted_offset(&mut self, key: Tokens<'_>, keys: &[f64]) -> Option<usize> {
+        let Value::Number(key) = self.evaluate_expression(key)? else {
+            return None;
+        };
+        let tolerance = RELATIVE_TOLERANCE * self.magnitude.max(key.abs());
+        let is_certain =
+            |other: &f64| *other == key && key.fract() == 0.0 || (other - key).abs() > tolerance;
+        (keys.is_sorted_by(|left, right| left < right) && keys.iter().all(is_certain))
+            .then_some(())?;
+        keys.partition_point(|other| *other <= key).checked_sub(1)
+    }
+
+    /// Returns the elements of a constant such as `{0,20}`, or [`Self::read_number_range`].
+    fn read_numbers(&mut self, tokens: Tokens<'_>) -> Option<Vec<f64>> {
+        match tokens {
+            ["{", elements @ .., "}"] => (elements.split(|token| *token == ","))
+                .map(|element| self.evaluate_number(element))
+                .collect(),
+            _ => self.read_number_range(self.parse_whole_range(tokens)?),
+        }
+    }
+
+    /// Returns the cells of `range`, if it is one row or one column and each cell has a number.
+    fn read_number_range(&mut self, range: SheetRange) -> Option<Vec<f64>> {
+        let row_span = (range.first.1 == range.last.1).then_some(range.last.0 - range.first.0);
+        let span = range.get_line_span().or(row_span)?;
+        let values = self
+            .read_range(range)
+            .filter(|values| values.len() == span + 1)?;
+        let get_number = |value| match value {
+            Value::Number(number) => Some(number),
+            _ => None,
+        };
+        values.into_iter().map(get_number).collect()
     }
 
     fn evaluate_count(&mut self, tokens: Tokens<'_>) -> Option<usize> {
@@ -164,6 +241,9 @@ impl<'a> Evaluator<'a> {
         }
         match function {
             "SUM" => Some(numbers.iter().sum()),
+            "PRODUCT" => numbers.into_iter().reduce(|left, right| left * right),
+            "AVERAGE" => Some(numbers.iter().sum::<f64>() / numbers.len() as f64)
+                .filter(|mean| mean.is_finite()),
             "MIN" => numbers.into_iter().reduce(f64::min),
             _ => numbers.into_iter().reduce(f64::max),
         }
