@@ -226,14 +226,19 @@ fn a_restart_that_forgets_a_denial_freezes_no_roster() {
 
 #[test]
 fn an_altered_party_gets_no_input_erased_after_a_withdrawal() {
-    for property in [NO_LOSS, NO_APPROVED_LOSS] {
-        let model = DroppingChangeModel {
-            has_altered_party: true,
-            has_concurrent_approval: true,
-            has_lost_item: true,
-            ..RULES
-        };
-        assert!(!model.detects_violation(property), "{property}");
+    for flags in 0..8 {
+        for property in [NO_LOSS, NO_APPROVED_LOSS] {
+            let model = DroppingChangeModel {
+                has_altered_party: flags & 1 != 0,
+                has_concurrent_approval: flags & 2 != 0,
+                has_lost_item: flags & 4 != 0,
+                ..RULES
+            };
+            assert!(
+                !model.detects_violation(property),
+                "{property}, {flags:03b}"
+            );
+        }
     }
 }
 

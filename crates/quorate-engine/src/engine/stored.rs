@@ -9,13 +9,22 @@ use quorate_component::storage::{BlobName, StoredState};
 use quorate_types::identity::Identity;
 use quorate_types::ids::PlanDigest;
 
+use super::context::Context;
 use super::job::{JobState, Summary, get_summary_key};
+use super::progress::Position;
 use super::{Engine, RunState, RunStatus, list_snapshot_names};
 
 use crate::lazy_program::LazyProgram;
 
 /// The names of the snapshots whose jobs are not started, each with the summary of a committed result.
 pub(super) struct StoredJobs(BTreeMap<PlanDigest, Option<Summary>>);
+
+fn convert_position(position: Option<Position>) -> StoredProgress {
+    match position {
+        Some(position) if position.is_result => StoredProgress::Result,
+        position => StoredProgress::Layer(position.map_or(0, |position| position.layer)),
+    }
+}
 
 fn find_summary_record(stored: &StoredState, name: PlanDigest) -> Option<&Bytes> {
     let mut names = list_snapshot_names(name).into_iter();
@@ -61,10 +70,25 @@ impl Engine {
     pub fn get_stored_progress(&self, plan: PlanDigest) -> StoredProgress {
         let job = self.scheduler.get_job(plan);
         match job.and_then(|job| job.state.commit.get_stored()) {
-            Some(position) if position.is_result => StoredProgress::Result,
             None if self.has_committed_result(plan) => StoredProgress::Result,
-            position => StoredProgress::Layer(position.map_or(0, |position| position.layer)),
+            position => convert_position(position),
         }
+    }
+
+    /// Returns the most that an earlier process of this party can have contributed to a commit of `plan`. Its disk
+    /// may have lost that since, but then one of any 2t peers has it.
+    pub fn get_max_progress(&self, context: &Context, plan: PlanDigest) -> StoredProgress {
+        let own_progress = self.get_stored_progress(plan);
+        let Some(job) = self.scheduler.get_job(plan) else {
+            return own_progress;
+        };
+        let list_reports = || job.state.reports.iter_progress(context.peers);
+        if own_progress != StoredProgress::Result
+            && list_reports().count() + 1 < self.get_quorum_size()
+        {
+            return StoredProgress::Unknown;
+        }
+        (list_reports().map(|(_, peer)| convert_position(peer.stored))).fold(own_progress, Ord::max)
     }
 
     /// Replaces the program of `plan` with an equal one.

@@ -71,6 +71,8 @@ pub(crate) struct Runs {
     incarnation_digest: Option<u64>,
     next_result_check_at: Timestamp,
     pub(crate) result_check: ResultCheck,
+    /// The wall time at which this process has read its disk.
+    pub(crate) restored_at: Timestamp,
     /// The plans of the unarchived jobs that have finished in an earlier roster epoch.
     inherited_results: BTreeSet<PlanDigest>,
     /// The plans of the unarchived jobs that have a result, although they cannot run again.
@@ -102,6 +104,7 @@ impl Runs {
             incarnation_digest: None,
             next_result_check_at: Timestamp::default(),
             result_check: ResultCheck::default(),
+            restored_at: Timestamp::default(),
             inherited_results: BTreeSet::new(),
             unrunnable_results: BTreeSet::new(),
             inherited_progress: BTreeMap::new(),
@@ -129,6 +132,7 @@ impl Runs {
         stored: &StoredState,
     ) {
         self.result_check = ResultCheck::new(context, stored);
+        self.restored_at = context.get_wall_time();
         let archive = resources.directory.get_archive();
         let entries = archive.iter_jobs().filter_map(|id| archive.get_entry(id));
         for plan in Vec::from_iter(entries.flat_map(|entry| entry.list_results())) {
@@ -430,6 +434,11 @@ impl Runs {
     ) {
         self.backlog.prioritize_job(plan);
         self.check_result(context, resources, plan, true);
+    }
+
+    /// Returns whether the party has yet to ask its peers about the old job with `plan`.
+    pub(crate) fn is_deferred(&self, plan: PlanDigest) -> bool {
+        self.backlog.is_deferred(plan)
     }
 
     pub(crate) fn get_started_plan(&self, id: &JobId) -> Option<&HashedPlan> {

@@ -377,11 +377,18 @@ pub(super) fn build_view(
     let run = select_run(context, resources, plans.iter().copied());
     let stored_progress = if job.has_ended() {
         StoredProgress::Result
-    } else if is_progress_unknown(resources, job) {
+    } else if is_progress_unknown(resources, job)
+        || (job.get_plan()).is_some_and(|plan| runs.is_deferred(plan.digest))
+    {
         StoredProgress::Unknown
     } else {
+        let precedes_process = (job.get_plan())
+            .is_some_and(|plan| plan.value.get_due_time(directory.get_roster()) < runs.restored_at);
         // Like its committed layer, that of a set is the lowest of its unfinished reports.
-        let progress = (plans.iter()).map(|&plan| resources.engine.get_stored_progress(plan));
+        let progress = plans.iter().map(|&plan| match precedes_process {
+            true => resources.engine.get_max_progress(context, plan),
+            false => resources.engine.get_stored_progress(plan),
+        });
         progress.min().unwrap_or(StoredProgress::Layer(0))
     };
     let is_open_at =

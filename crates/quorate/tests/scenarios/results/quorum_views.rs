@@ -220,10 +220,17 @@ async fn hold_at_first_checkpoint(cluster: &Cluster, party_count: usize) -> JobS
     status
 }
 
-/// A party without a snapshot counts as proof that it has never stored one.
+/// The restarted parties hear nothing of each other's jobs, or cannot store a snapshot.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the committed layer has fallen")]
 async fn the_committed_layer_does_not_fall_after_a_lost_snapshot_and_a_total_restart() {
+    for has_messages in [false, true] {
+        for down_seconds in [0, 15] {
+            check_layer_after_lost_snapshot(has_messages, down_seconds).await;
+        }
+    }
+}
+
+async fn check_layer_after_lost_snapshot(has_messages: bool, down_seconds: u64) {
     let cluster = Cluster::start_default().await;
     let series = create_series(&cluster, None).await;
     cluster.stop_parties([3]);
@@ -231,15 +238,18 @@ async fn the_committed_layer_does_not_fall_after_a_lost_snapshot_and_a_total_res
     let status = hold_at_first_checkpoint(&cluster, 3).await;
     cluster.stop_parties(0..3);
     tokio::time::sleep(2 * LATENCY).await;
-    (cluster.lock_world().nodes.iter_mut()).for_each(|node| node.is_disk_full = false);
+    sleep_seconds(down_seconds).await;
+    // Full disks keep the parties from another commit.
+    (cluster.lock_world().nodes.iter_mut()).for_each(|node| node.is_disk_full = has_messages);
     (cluster.lock_world().nodes[0].blobs).retain(|name, _| !is_checkpoint(name));
     let restart = async {
         cluster.start_parties(0..4);
         sleep_seconds(3).await;
         cluster.read_status("hourly@1").await
     };
-    let is_job_message =
-        |_, _, message: &Message| matches!(message, Message::Engine(JobMessage { .. }));
+    let is_job_message = move |_, _, message: &Message| {
+        !has_messages && matches!(message, Message::Engine(JobMessage { .. }))
+    };
     let later = cluster.run_with_drops(is_job_message, restart).await;
     assert!(
         !later.has_quorum || later.committed_layer >= status.committed_layer,
