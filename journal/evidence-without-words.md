@@ -70,6 +70,29 @@ so it also gains from the deleted pass. The two changes were not timed separatel
 | 5,000,000 rows, 2 columns | 3.70 s (3.68-3.75) | 3.39 s (3.27-3.41) |
 | 5,000,000 rows, 8 columns | 10.2 s (10.1-10.4) | 6.80 s (6.62-7.41) |
 
+## Several days, later days and named currencies
+
+The first rules passed 6 of 24 wrong files and refused 13 of 36 ordinary ones ([review](review-storage-reader.md#the-reader)). Those files were not kept, so the tests of `unknown_words.rs` have each kind again.
+
+| case | evidence in the file | rejected |
+| --- | --- | --- |
+| an extract of a history table | Three quarters of the counterparties have equally many rows on each of the same days. The 64 with the lowest hashes are sampled, so order and size do not matter. | Any column with the job's day and another: that is `trade_date`. Overlapping sets of IDs: a bank with few counterparties trades with all on each day. A simple majority: two trades on two random days differ half the time. |
+| a later day | A column's only date, up to 31 days later, without a time of day, in a file that has the job's day nowhere. | A later title, which is usually the date of printing. **The cost:** a lone `extract_date` of the next morning now needs `--column as_of=`. It equals today's file in a late submission for yesterday. |
+| an earlier day beside the job's | The matching column has another time of day than the job, so it is the time of the export. | Trusting the first column, which refuses `period_start,period_end`. |
+| `SEK - Swedish Krona` | One code beside a description, one to one in the column. | Any cell that contains a code: `EUR - Rates` and `USD-SOFR` are a book and an index. |
+| `As of 1999-12-31` | The label. The years 2000 to 2099 now limit only columns. | |
+| `currency` beside a mixed `original_currency` | The manual defines `currency` as that of the amounts. | The same for `reporting_currency`, which every row of a bank has. `amount_currency` is still checked. |
+| `limit_ccy` beside `limit` | Its heading is named after another column of numbers, and the amounts have a currency of their own. | The same without that currency: a drawn amount is often in the currency of its limit. |
+
+No rule became redundant. These cases have no evidence, and are limits:
+
+- Some rows of an earlier day, for other counterparties than the current rows, and two constant columns with an earlier day and the job's. Only the headings differ from `last_trade` and `period_start,period_end`.
+- `FX rates as of` an earlier day, or one earlier `rating_date`, as the file's only date. Only the words differ from `Acme Bank as of` and `Stichtag`, so they stay refused.
+- A formula that reads another workbook, the clock or a macro. Refusing every formula that the reader cannot compute would refuse correct workbooks, whose saved values are what their users see. It now computes sorted lookups, `SUMPRODUCT`, `PRODUCT`, `AVERAGE` and all roundings; other functions stay a known issue.
+- A bank that joins a program's series. The result is that of the approved program and names the bank, exactly as a report does until that bank's first input. Adding it would run a program that nobody has approved.
+
+A second reading of the changed tests found 19 refusals of titles and 2 of columns that were deleted with their heuristics. All still held, and have tests again. The model of a dropping change had lost no property.
+
 ## What remains
 
 A quarter of the plain file's time is the hash table of the IDs, and the reader uses one core. A title's currency still depends on words such as `amounts in`.

@@ -31,10 +31,10 @@ Not tried: hard-linked backups (`cp -al`), which now share the holes of later de
 ## The committed layer of seed 140625004
 
 Three parties had committed layer 5. One disk was then restored, and all restarted. Two parties reported a stored result, and the third layer 0, which the client takes as proof that no quorum has stored more.
-Later commits give that seed another schedule, so a scenario now has the case, as a [known issue](../docs/known-issues.md).
+Later commits give that seed another schedule, so a scenario now has the case.
 
-Discounting t answers in the client would leave nearly every status of a running job without `has_quorum`. The party has to report unknown progress for the plans
-that were decided before its disk was damaged, until it has a snapshot or has heard 2t peers, and that must outlast a restart.
+Discounting t answers in the client would leave nearly every status of a running job without `has_quorum`. A stored mark of the damage would miss a snapshot that is lost while the log is intact.
+So for any job that was due before its start, a party reports unknown progress until it has heard 2t peers, and then the most that any of them has stored. One of them has kept each commit.
 
 ## The reader
 

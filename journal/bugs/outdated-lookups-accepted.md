@@ -21,7 +21,7 @@ so it needs no order of calculation. An [earlier evaluator](../workbook-reader.m
 - Operands in another workbook or a database. The file does not have their current values.
 - An edited operand of `TODAY`, `RAND`, a macro or an iterative calculation. Their results cannot be reproduced.
 - Results that depend on the program or its locale, as listed above. A refusal would stop a correct file.
-- The other functions, such as an approximate lookup, and sheets beyond the bounds. The file does reveal these, so they remain a known issue.
+- The other functions, such as `NPV`, and sheets beyond the bounds. The file does reveal these, so they remain a known issue.
 
 **Tests.** `exports/outdated_values.rs`, and the tables with `operands` in `test_misreads.py`. `an_outdated_value_of_any_function_is_refused` is the expected failure.
 
