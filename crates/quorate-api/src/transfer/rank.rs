@@ -20,7 +20,7 @@ pub struct Rank {
     pub is_foreign: bool,
     /// Whether the transfer is large, repeated or for an unknown job, and so must not delay the others.
     pub is_deferred: bool,
-    deadline: Timestamp,
+    time: Timestamp,
     job: u64,
     /// Differs between jobs, or else one uplink would serve all receivers at a time.
     bank_position: u64,
@@ -33,17 +33,33 @@ impl Rank {
     pub(super) const FIRST_FOREIGN: Self = Self {
         is_foreign: true,
         is_deferred: false,
-        deadline: Timestamp(0),
+        time: Timestamp(0),
         job: 0,
         bank_position: 0,
         serial_number: 0,
     };
 
-    /// Returns the rank of a foreign transfer at `party`. `earlier_count` others are known for its slot.
+    /// Follows all transfers.
+    pub const LAST: Self = Self {
+        is_foreign: true,
+        is_deferred: true,
+        time: Timestamp(u64::MAX),
+        job: u64::MAX,
+        bank_position: u64::MAX,
+        serial_number: u64::MAX,
+    };
+
+    /// Returns whether the party knew the job when it ranked the transfer.
+    pub fn is_job_known(self) -> bool {
+        self.time < Self::LAST.time
+    }
+
+    /// Returns the rank of a foreign transfer at `party`, for a job with this
+    /// [`crate::specification::JobInstance::compute_rank_time`]. `earlier_count` others are known for its slot.
     pub fn new(
         party: PartyId,
         id: &TransferId,
-        deadline: Option<Timestamp>,
+        time: Option<Timestamp>,
         size_bytes: u64,
         earlier_count: usize,
     ) -> Self {
@@ -52,8 +68,8 @@ impl Rank {
             is_foreign: true,
             is_deferred: size_bytes > MAX_SMALL_BYTES
                 || earlier_count >= MAX_PROMPT_COUNT
-                || deadline.is_none(),
-            deadline: deadline.unwrap_or(Timestamp(u64::MAX)),
+                || time.is_none(),
+            time: time.unwrap_or(Timestamp(u64::MAX)),
             job,
             bank_position: Digest::from_value(
                 CONTEXT,

@@ -3,71 +3,75 @@
 //! The queue knows only ranks and sizes, so it can schedule any download.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Bound::{Excluded, Unbounded};
 
 use quorate_api::transfer::Rank;
 use quorate_api::transfer::timeouts::{EVIDENCE_LIFETIME, QUERY_INTERVAL, TURN_TIMEOUT};
 use quorate_types::ids::BankId;
 use quorate_types::time::Timestamp;
 
-/// No grant is smaller, unless it completes its transfer.
+use super::ledger::{Admission, Allocation, Ledger, State, adjust_total};
+
+/// No grant within the window is smaller, unless it completes its transfer.
 pub(super) const MIN_GRANT_BYTES: u64 = 512 << 10;
-/// Transfers that arrive for longer than a turn would hold the memory for minutes, so they have this much of their own.
-const MAX_SLOW_BYTES: u64 = 256 << 20;
+/// The smallest grant beyond the window.
+const PROBE_GRANT_BYTES: u64 = 32 << 10;
 
 #[derive(Clone, Copy, Default)]
-pub(super) struct GrantLimits {
-    /// No transfer is admitted once this much is reserved. So one of any size gets its turn.
-    pub memory_bytes: u64,
-    /// Deferred transfers get half of that, but this many at any size.
-    pub min_large_count: u64,
-    /// The limit for the complete transfers alone.
-    pub held_bytes: u64,
-    /// The limit for granted bytes that have not arrived.
+pub(super) struct WindowLimits {
+    /// For granted bytes that have not arrived.
     pub window_bytes: u64,
     /// The same for one source, unless it has delivered more in the last second.
     pub source_bytes: u64,
-}
-
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum State {
-    /// No sender waits, and only what has arrived is in memory.
-    Idle,
-    Waiting,
-    /// The whole size has been reserved since this time.
-    Admitted(Timestamp),
-    /// The same, in the memory of [`MAX_SLOW_BYTES`].
-    Slow,
-    /// It has arrived, and is in memory until its owner removes it.
-    Held,
+    /// The same for one transfer.
+    pub transfer_bytes: u64,
+    /// Whether slow senders may be filling the window. Every source then gets one grant beyond it.
+    pub has_probes: bool,
 }
 
 #[derive(Clone, Copy)]
 struct Entry<Source> {
-    bank: BankId,
+    allocation: Allocation,
     source: Source,
-    state: State,
-    size_bytes: u64,
-    received_bytes: u64,
     granted_bytes: u64,
+    /// What it has in memory.
+    buffered_bytes: u64,
     /// When it last grew or got a grant, or else was asked for.
     active_at: Timestamp,
 }
 
+/// The order of the grants: by lane, and within a lane the admitted transfers first.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Candidate {
+    is_deferred: bool,
+    is_waiting: bool,
+    rank: Rank,
+}
+
 impl<Source> Entry<Source> {
     fn is_arriving(&self) -> bool {
-        matches!(self.state, State::Admitted(_) | State::Slow)
+        matches!(self.allocation.state, State::Admitted(_) | State::Slow)
+            && self.allocation.received_bytes < self.allocation.size_bytes
     }
 
-    /// Returns the index of the candidates that it belongs to. Within a lane, started transfers go first.
-    fn find_class(&self, rank: Rank) -> Option<usize> {
-        let is_candidate = self.state == State::Waiting
-            || (self.is_arriving() && self.granted_bytes < self.size_bytes);
-        is_candidate.then(|| 2 * usize::from(rank.is_deferred) + usize::from(!self.is_arriving()))
+    fn get_outstanding_bytes(&self) -> u64 {
+        (self.granted_bytes).saturating_sub(self.allocation.received_bytes)
+    }
+
+    fn to_candidate(&self, rank: Rank) -> Option<Candidate> {
+        let is_waiting = self.allocation.state == State::Waiting;
+        (is_waiting || (self.is_arriving() && self.granted_bytes < self.allocation.size_bytes))
+            .then_some(Candidate {
+                is_deferred: rank.is_deferred,
+                is_waiting,
+                rank,
+            })
     }
 }
 
-#[derive(Clone, Copy, Default)]
+#[derive(Default)]
 struct SourceState {
+    candidates: BTreeSet<Candidate>,
     outstanding_bytes: u64,
     /// Decays so that it is about what arrived in the last second.
     recent_bytes: u64,
@@ -75,85 +79,58 @@ struct SourceState {
     distrusted_until: Timestamp,
 }
 
-#[derive(Clone, Copy, Default, PartialEq)]
-struct Totals {
-    /// By lane.
-    reserved_bytes: [u64; 2],
-    /// The transfers that the second of those counts.
-    large_count: u64,
-    reserved_count: u64,
-    held_bytes: u64,
-    slow_bytes: u64,
-    idle_bytes: u64,
-    buffered_bytes: u64,
-    outstanding_bytes: u64,
-}
-
 pub(super) struct GrantQueue<Source> {
-    pub limits: GrantLimits,
+    pub limits: WindowLimits,
+    pub ledger: Ledger,
+    /// How many times an arrived byte is in memory.
+    copy_count: u64,
     entries: BTreeMap<Rank, Entry<Source>>,
-    candidates: [BTreeSet<Rank>; 4],
     sources: BTreeMap<Source, SourceState>,
-    totals: Totals,
-    /// The same for each bank that has any.
-    bank_totals: BTreeMap<BankId, Totals>,
+    /// The first candidate of each source, so that a source at its cap costs one step however many transfers it has.
+    heads: BTreeMap<Candidate, Source>,
+    /// The transfers that have a turn.
+    arriving_ranks: BTreeSet<Rank>,
+    outstanding_bytes: u64,
+    buffered_bytes: u64,
 }
 
 impl<Source: Copy + Ord> GrantQueue<Source> {
-    pub(super) fn new() -> Self {
+    pub(super) fn new(copy_count: u64) -> Self {
         Self {
-            limits: GrantLimits::default(),
+            limits: WindowLimits::default(),
+            ledger: Ledger::default(),
+            copy_count,
             entries: BTreeMap::new(),
-            candidates: Default::default(),
             sources: BTreeMap::new(),
-            totals: Totals::default(),
-            bank_totals: BTreeMap::new(),
+            heads: BTreeMap::new(),
+            arriving_ranks: BTreeSet::new(),
+            outstanding_bytes: 0,
+            buffered_bytes: 0,
         }
     }
 
     /// Adds `entry` to all summaries, or removes it from them.
     fn count_entry(&mut self, rank: Rank, entry: Entry<Source>, is_added: bool) {
-        let count = |total: &mut u64, size_bytes| match is_added {
-            true => *total += size_bytes,
-            false => *total -= size_bytes,
+        self.ledger.count_allocation(entry.allocation, is_added);
+        let source = self.sources.entry(entry.source).or_default();
+        for total in [&mut self.outstanding_bytes, &mut source.outstanding_bytes] {
+            adjust_total(total, entry.get_outstanding_bytes(), is_added);
+        }
+        adjust_total(&mut self.buffered_bytes, entry.buffered_bytes, is_added);
+        match is_added && entry.is_arriving() {
+            true => self.arriving_ranks.insert(rank),
+            false => self.arriving_ranks.remove(&rank),
         };
-        let bank_totals = self.bank_totals.entry(entry.bank).or_default();
-        for totals in [&mut self.totals, &mut *bank_totals] {
-            let reserved_bytes = &mut totals.reserved_bytes[usize::from(rank.is_deferred)];
-            match entry.state {
-                State::Idle | State::Waiting => count(&mut totals.idle_bytes, entry.received_bytes),
-                State::Admitted(_) => count(reserved_bytes, entry.size_bytes),
-                State::Slow => count(&mut totals.slow_bytes, entry.size_bytes),
-                State::Held => {
-                    count(reserved_bytes, entry.size_bytes);
-                    count(
-                        &mut totals.held_bytes,
-                        entry.size_bytes * u64::from(!rank.is_deferred),
-                    );
-                }
+        if let Some(candidate) = entry.to_candidate(rank) {
+            if let Some(head) = source.candidates.first() {
+                self.heads.remove(head);
             }
-            let is_reserved = matches!(entry.state, State::Admitted(_) | State::Held);
-            count(
-                &mut totals.large_count,
-                u64::from(is_reserved && rank.is_deferred),
-            );
-            count(&mut totals.reserved_count, is_reserved.into());
-            count(&mut totals.buffered_bytes, entry.received_bytes);
+            match is_added {
+                true => source.candidates.insert(candidate),
+                false => source.candidates.remove(&candidate),
+            };
+            (self.heads).extend(source.candidates.first().map(|&head| (head, entry.source)));
         }
-        if *bank_totals == Totals::default() {
-            self.bank_totals.remove(&entry.bank);
-        }
-        let outstanding_bytes = entry.granted_bytes.saturating_sub(entry.received_bytes);
-        if outstanding_bytes > 0 {
-            count(&mut self.totals.outstanding_bytes, outstanding_bytes);
-            let source = self.sources.entry(entry.source).or_default();
-            count(&mut source.outstanding_bytes, outstanding_bytes);
-        }
-        match entry.find_class(rank) {
-            Some(class) if is_added => self.candidates[class].insert(rank),
-            Some(class) => self.candidates[class].remove(&rank),
-            None => false,
-        };
     }
 
     fn update_entry(&mut self, rank: Rank, update: impl FnOnce(&mut Entry<Source>)) {
@@ -166,6 +143,29 @@ impl<Source: Copy + Ord> GrantQueue<Source> {
         }
     }
 
+    fn find_waiting_allocation(&self, rank: Rank) -> Option<Allocation> {
+        let allocation = self.entries.get(&rank)?.allocation;
+        (allocation.state == State::Waiting).then_some(allocation)
+    }
+
+    /// Reserves the memory of the transfer if it is waiting and `should_admit` holds.
+    fn admit_transfer(
+        &mut self,
+        now: Timestamp,
+        rank: Rank,
+        should_admit: impl FnOnce(&Ledger, Allocation) -> bool,
+    ) {
+        if let Some(allocation) = self.find_waiting_allocation(rank)
+            && should_admit(&self.ledger, allocation)
+        {
+            let is_first = self.ledger.is_first_transfer(allocation);
+            self.update_entry(rank, |entry| {
+                (entry.allocation.state, entry.allocation.is_first) =
+                    (State::Admitted(now), is_first);
+            });
+        }
+    }
+
     /// Records that `source` offers the transfer `rank`. A bank that `has_party` always gets memory for one small transfer.
     pub(super) fn request_grant(
         &mut self,
@@ -175,37 +175,44 @@ impl<Source: Copy + Ord> GrantQueue<Source> {
         (bank, has_party): (BankId, bool),
         size_bytes: u64,
     ) {
-        self.entries.entry(rank).or_insert(Entry {
-            bank,
+        let entry = self.entries.entry(rank).or_insert(Entry {
+            allocation: Allocation {
+                bank,
+                is_deferred: rank.is_deferred,
+                state: State::Idle,
+                is_first: false,
+                size_bytes,
+                received_bytes: 0,
+            },
             source,
-            state: State::Idle,
-            size_bytes,
-            received_bytes: 0,
             granted_bytes: 0,
+            buffered_bytes: 0,
             active_at: now,
         });
+        if entry.is_arriving() && entry.source == source {
+            return;
+        }
         self.update_entry(rank, |entry| {
             entry.source = source;
-            if matches!(entry.state, State::Idle | State::Waiting) {
-                (entry.state, entry.active_at) = (State::Waiting, now);
+            if matches!(entry.allocation.state, State::Idle | State::Waiting) {
+                (entry.allocation.state, entry.active_at) = (State::Waiting, now);
             }
         });
-        let has_none = self.get_bank_totals(bank).reserved_bytes[0] == 0;
-        if has_party
-            && has_none
-            && !rank.is_deferred
-            && self.is_waiting(rank)
-            && !self.has_room(rank, Totals::default())
-        {
-            self.update_entry(rank, |entry| entry.state = State::Admitted(now));
-        }
+        self.admit_transfer(now, rank, |ledger, allocation| {
+            (has_party && !rank.is_deferred && ledger.is_only_transfer(allocation))
+                && !ledger.has_many_prefixes(allocation)
+                && ledger.check_admission(allocation) != Admission::Fits
+        });
     }
 
     /// Records that no sender offers the transfer any longer. What has arrived stays.
     pub(super) fn withdraw_request(&mut self, rank: Rank) {
         self.update_entry(rank, |entry| {
-            if entry.state != State::Held {
-                (entry.state, entry.granted_bytes) = (State::Idle, entry.received_bytes);
+            let allocation = &mut entry.allocation;
+            if allocation.state == State::Waiting
+                || allocation.received_bytes < allocation.size_bytes
+            {
+                (allocation.state, entry.granted_bytes) = (State::Idle, allocation.received_bytes);
             }
         });
     }
@@ -216,57 +223,11 @@ impl<Source: Copy + Ord> GrantQueue<Source> {
         }
     }
 
-    fn get_bank_totals(&self, bank: BankId) -> Totals {
-        self.bank_totals.get(&bank).copied().unwrap_or_default()
-    }
-
-    /// Returns the bank that has reserved the most, if several of its transfers take over half of a limit.
-    fn find_largest_bank(&self) -> Option<(BankId, Totals)> {
-        let sum_bytes = |totals: &Totals| totals.reserved_bytes.iter().sum::<u64>();
-        let (&bank, &totals) = self
-            .bank_totals
-            .iter()
-            .max_by_key(|entry| sum_bytes(entry.1))?;
-        let limit_bytes = self.limits.memory_bytes.min(self.limits.held_bytes);
-        (totals.reserved_count > 1 && sum_bytes(&totals) > limit_bytes / 2)
-            .then_some((bank, totals))
-    }
-
-    /// Returns whether the transfer fits. What the `largest` bank holds delays only that bank.
-    fn has_memory(&self, rank: Rank, largest: Option<(BankId, Totals)>) -> bool {
-        let other = largest.filter(|(bank, _)| self.entries[&rank].bank != *bank);
-        self.has_room(
-            rank,
-            other.map_or_else(Totals::default, |(_, totals)| totals),
-        )
-    }
-
-    /// Returns whether the lane of `rank` is below its limits, without `excluded`.
-    fn has_room(&self, rank: Rank, excluded: Totals) -> bool {
-        let (limits, totals) = (self.limits, self.totals);
-        let [small_bytes, large_bytes] =
-            [0, 1].map(|lane| totals.reserved_bytes[lane] - excluded.reserved_bytes[lane]);
-        match rank.is_deferred {
-            true => {
-                large_bytes < limits.memory_bytes / 2
-                    || totals.large_count - excluded.large_count < limits.min_large_count
-            }
-            false => {
-                (small_bytes + large_bytes < limits.memory_bytes
-                    || small_bytes < limits.memory_bytes / 2)
-                    && totals.held_bytes - excluded.held_bytes < limits.held_bytes
-            }
-        }
-    }
-
     /// Returns whether data of the transfer has memory. Data without a grant takes memory that no other transfer waits for.
     pub(super) fn admit_data(&mut self, now: Timestamp, rank: Rank) -> bool {
-        if self.is_waiting(rank)
-            && (self.has_room(rank, Totals::default())
-                || self.has_memory(rank, self.find_largest_bank()))
-        {
-            self.update_entry(rank, |entry| entry.state = State::Admitted(now));
-        }
+        self.admit_transfer(now, rank, |ledger, allocation| {
+            ledger.check_admission(allocation) == Admission::Fits
+        });
         self.is_arriving(rank)
     }
 
@@ -275,132 +236,160 @@ impl<Source: Copy + Ord> GrantQueue<Source> {
         let Some(entry) = self.entries.get(&rank) else {
             return;
         };
-        if received_bytes > entry.received_bytes {
+        if received_bytes > entry.allocation.received_bytes {
             let source = self.sources.entry(entry.source).or_default();
-            source.recent_bytes += received_bytes - entry.received_bytes;
+            source.recent_bytes += received_bytes - entry.allocation.received_bytes;
             source.distrusted_until = Timestamp::default();
+            let buffered_bytes = self.copy_count * received_bytes;
             self.update_entry(rank, |entry| {
-                (entry.received_bytes, entry.active_at) = (received_bytes, now);
+                (entry.allocation.received_bytes, entry.active_at) = (received_bytes, now);
                 entry.granted_bytes = entry.granted_bytes.max(received_bytes);
-                if received_bytes == entry.size_bytes {
-                    entry.state = State::Held;
+                entry.buffered_bytes = buffered_bytes;
+                if received_bytes == entry.allocation.size_bytes {
+                    entry.allocation.state = State::Held;
                 }
             });
         }
     }
 
-    /// Changes the memory of a complete transfer to `size_bytes`.
-    pub(super) fn set_held_bytes(&mut self, rank: Rank, size_bytes: u64) {
+    /// Changes the reservation of a complete transfer to `size_bytes`, and its memory to `buffered_bytes`.
+    pub(super) fn set_held_bytes(&mut self, rank: Rank, size_bytes: u64, buffered_bytes: u64) {
         self.update_entry(rank, |entry| {
-            (entry.size_bytes, entry.received_bytes, entry.granted_bytes) =
-                (size_bytes, size_bytes, size_bytes);
+            (entry.allocation.size_bytes, entry.allocation.received_bytes) =
+                (size_bytes, size_bytes);
+            (entry.granted_bytes, entry.buffered_bytes) = (size_bytes, buffered_bytes);
         });
+    }
+
+    /// Records that the complete transfer `rank` waits for something that its bank controls. That ends its turn in time.
+    pub(super) fn record_blocked_transfer(&mut self, now: Timestamp, rank: Rank) {
+        if let Some(entry) = self.entries.get(&rank)
+            && now - entry.active_at >= TURN_TIMEOUT
+            && (self.ledger).record_overdue_transfer(now, entry.allocation.bank)
+        {
+            self.update_entry(rank, |entry| entry.allocation.state = State::Slow);
+        }
     }
 
     /// Grants what the limits allow, and returns the transfers whose grants have grown.
     pub(super) fn issue_grants(&mut self, now: Timestamp) -> Vec<Rank> {
         let mut ranks = Vec::new();
-        for class in 0..self.candidates.len() {
-            let mut start = std::ops::Bound::Unbounded;
-            while self.totals.outstanding_bytes < self.limits.window_bytes
-                && let Some((rank, room_bytes)) = self.find_candidate(now, class, start)
-            {
-                self.update_entry(rank, |entry| {
-                    if !entry.is_arriving() {
-                        entry.state = State::Admitted(now);
-                    }
-                    let end = (entry.granted_bytes).saturating_add(room_bytes.max(MIN_GRANT_BYTES));
-                    (entry.granted_bytes, entry.active_at) = (end.min(entry.size_bytes), now);
-                });
-                ranks.push(rank);
-                start = std::ops::Bound::Excluded(rank);
+        // The candidates behind a source's head, which has got no grant.
+        let mut successors = BTreeMap::new();
+        let (mut start, mut full_lanes) = (Unbounded, [false; 2]);
+        while self.outstanding_bytes < self.limits.window_bytes || self.limits.has_probes {
+            let head = self.heads.range((start, Unbounded)).next();
+            let successor = successors.range((start, Unbounded)).next();
+            let Some((&candidate, &source)) = head.into_iter().chain(successor).min() else {
+                break;
+            };
+            start = Excluded(candidate);
+            let Some(room_bytes) = self.compute_source_room(now, source) else {
+                continue;
+            };
+            let (rank, lane) = (candidate.rank, usize::from(candidate.is_deferred));
+            let admission = match self.find_waiting_allocation(rank) {
+                Some(_) if full_lanes[lane] => Admission::LaneIsFull,
+                Some(allocation) => self.ledger.check_admission(allocation),
+                None => Admission::Fits,
+            };
+            let mut skipped = candidate;
+            match admission {
+                Admission::Fits => {
+                    self.admit_transfer(now, rank, |_, _| true);
+                    ranks.extend(self.extend_grant(now, rank, room_bytes).then_some(rank));
+                }
+                Admission::BankIsFull => {}
+                Admission::LaneIsFull => (full_lanes[lane], skipped.rank) = (true, Rank::LAST),
             }
+            let mut later =
+                (self.sources[&source].candidates).range((Excluded(skipped), Unbounded));
+            successors.extend(later.next().map(|&next| (next, source)));
         }
         ranks
     }
 
-    /// Returns the first transfer of `class` after `start` that may get a grant, and the size of that.
-    fn find_candidate(
-        &self,
-        now: Timestamp,
-        class: usize,
-        start: std::ops::Bound<Rank>,
-    ) -> Option<(Rank, u64)> {
-        let ranks = self.candidates[class].range((start, std::ops::Bound::Unbounded));
-        let window_bytes = self.limits.window_bytes - self.totals.outstanding_bytes;
-        let largest = std::cell::LazyCell::new(|| self.find_largest_bank());
-        let has_room = |rank| {
-            self.has_room(rank, Totals::default())
-                || largest.is_some_and(|(_, totals)| self.has_room(rank, totals))
+    /// Returns the size of the next grant for `source`, if it may get one.
+    fn compute_source_room(&self, now: Timestamp, source: Source) -> Option<u64> {
+        let source = &self.sources[&source];
+        let cap_bytes = match now < source.distrusted_until {
+            true => 1,
+            false => self.limits.source_bytes.max(source.recent_bytes),
         };
-        let ranks = (ranks.take_while(|&&rank| class.is_multiple_of(2) || has_room(rank))).filter(
-            |&&rank| {
-                class.is_multiple_of(2)
-                    || self.has_room(rank, Totals::default())
-                    || self.has_memory(rank, *largest)
-            },
-        );
-        ranks.copied().find_map(|rank| {
-            let source = self.sources.get(&self.entries[&rank].source);
-            let source = source.copied().unwrap_or_default();
-            let cap_bytes = match now < source.distrusted_until {
-                true => 1,
-                false => self.limits.source_bytes.max(source.recent_bytes),
-            };
-            let room_bytes = cap_bytes.saturating_sub(source.outstanding_bytes);
-            (room_bytes > 0).then_some((rank, room_bytes.min(window_bytes)))
-        })
+        let window_bytes = (self.limits.window_bytes).saturating_sub(self.outstanding_bytes);
+        match window_bytes.min(cap_bytes.saturating_sub(source.outstanding_bytes)) {
+            0 => {
+                (source.outstanding_bytes == 0).then(|| source.recent_bytes.max(PROBE_GRANT_BYTES))
+            }
+            room_bytes => Some(room_bytes.max(MIN_GRANT_BYTES)),
+        }
     }
 
-    /// Ends the turns that are over, and returns the idle transfers that it has removed for their memory.
-    pub(super) fn sweep_entries(&mut self, now: Timestamp) -> Vec<Rank> {
-        self.sources.retain(|_, source| {
-            source.recent_bytes -= source.recent_bytes.div_ceil(4);
-            source.outstanding_bytes + source.recent_bytes > 0 || now < source.distrusted_until
-        });
-        let is_overdue = |entry: &Entry<Source>| match entry.state {
-            State::Admitted(time) => now - time >= TURN_TIMEOUT,
-            State::Slow => now - entry.active_at >= TURN_TIMEOUT,
-            State::Idle | State::Waiting => entry.received_bytes > 0,
-            State::Held => false,
+    /// Grants up to `room_bytes` more, and returns false if the transfer is at its cap.
+    fn extend_grant(&mut self, now: Timestamp, rank: Rank, room_bytes: u64) -> bool {
+        let entry = &self.entries[&rank];
+        let cap_bytes = (self.limits.transfer_bytes).max(self.sources[&entry.source].recent_bytes);
+        let added_bytes = match cap_bytes.saturating_sub(entry.get_outstanding_bytes()) {
+            0 => return false,
+            size_bytes => size_bytes.max(MIN_GRANT_BYTES).min(room_bytes),
         };
-        let overdue = self.entries.iter().filter(|(_, entry)| is_overdue(entry));
-        let mut overdue = Vec::from_iter(overdue.map(|(&rank, &entry)| (rank, entry)));
-        overdue.sort_by_key(|(_, entry)| entry.active_at);
-        let mut evicted_ranks = Vec::new();
-        for (rank, entry) in overdue {
-            let is_stalled = now - entry.active_at >= TURN_TIMEOUT;
-            let bank_totals = self.get_bank_totals(entry.bank);
-            if matches!(entry.state, State::Idle | State::Waiting) {
-                let is_abandoned =
-                    entry.state == State::Idle && now - entry.active_at >= EVIDENCE_LIFETIME;
-                if (is_abandoned && self.totals.idle_bytes > self.limits.memory_bytes)
-                    || bank_totals.idle_bytes - entry.received_bytes > self.limits.memory_bytes
-                {
-                    self.remove_entry(rank);
-                    evicted_ranks.push(rank);
-                }
-            } else if is_stalled {
+        self.update_entry(rank, |entry| {
+            let end = entry.granted_bytes.saturating_add(added_bytes);
+            (entry.granted_bytes, entry.active_at) = (end.min(entry.allocation.size_bytes), now);
+        });
+        true
+    }
+
+    /// Takes the memory from the transfers that have stalled for a turn, and moves those that are slow.
+    pub(super) fn end_turns(&mut self, now: Timestamp) {
+        let is_overdue = |rank: &&Rank| match self.entries[rank].allocation.state {
+            State::Admitted(time) => now - time >= TURN_TIMEOUT,
+            _ => true,
+        };
+        for rank in Vec::from_iter(self.arriving_ranks.iter().filter(is_overdue).copied()) {
+            let entry = self.entries[&rank];
+            let may_continue = (self.ledger).record_overdue_transfer(now, entry.allocation.bank);
+            if now - entry.active_at >= TURN_TIMEOUT {
                 self.withdraw_request(rank);
-                if entry.granted_bytes > entry.received_bytes {
+                if entry.get_outstanding_bytes() > 0 {
                     let source = self.sources.entry(entry.source).or_default();
                     source.distrusted_until = now + EVIDENCE_LIFETIME;
                 }
-            } else if self.totals.slow_bytes < MAX_SLOW_BYTES
-                && bank_totals.slow_bytes < MAX_SLOW_BYTES / 4
-            {
-                self.update_entry(rank, |entry| entry.state = State::Slow);
+            } else if may_continue && entry.allocation.state != State::Slow {
+                self.update_entry(rank, |entry| entry.allocation.state = State::Slow);
+            }
+        }
+    }
+
+    /// Ages the measurements, and returns the partial transfers that it has removed for their memory.
+    pub(super) fn sweep_entries(&mut self, now: Timestamp) -> Vec<Rank> {
+        self.sources.retain(|_, source| {
+            source.recent_bytes -= source.recent_bytes.div_ceil(4);
+            source.outstanding_bytes + source.recent_bytes > 0
+                || now < source.distrusted_until
+                || !source.candidates.is_empty()
+        });
+        self.ledger.remove_expired_records(now);
+        let partial = self.entries.iter().filter(|(_, entry)| {
+            matches!(entry.allocation.state, State::Idle | State::Waiting)
+                && entry.allocation.received_bytes > 0
+        });
+        let mut partial = Vec::from_iter(partial.map(|(&rank, &entry)| (rank, entry)));
+        partial.sort_by_key(|(_, entry)| entry.active_at);
+        let mut evicted_ranks = Vec::new();
+        for (rank, entry) in partial {
+            let is_abandoned =
+                entry.allocation.state == State::Idle && now - entry.active_at >= EVIDENCE_LIFETIME;
+            if self.ledger.should_evict(entry.allocation, is_abandoned) {
+                self.remove_entry(rank);
+                evicted_ranks.push(rank);
             }
         }
         evicted_ranks
     }
 
     pub(super) fn is_arriving(&self, rank: Rank) -> bool {
-        self.entries.get(&rank).is_some_and(Entry::is_arriving)
-    }
-
-    pub(super) fn is_waiting(&self, rank: Rank) -> bool {
-        (self.entries.get(&rank)).is_some_and(|entry| entry.state == State::Waiting)
+        self.arriving_ranks.contains(&rank)
     }
 
     pub(super) fn get_granted_bytes(&self, rank: Rank) -> u64 {
@@ -411,8 +400,8 @@ impl<Source: Copy + Ord> GrantQueue<Source> {
 
     /// Returns the transfers that wait, arrive or are held, in their order.
     pub(super) fn iter_active_ranks(&self) -> impl Iterator<Item = Rank> {
-        let entries = (self.entries.iter()).filter(|(_, entry)| entry.state != State::Idle);
-        entries.map(|(&rank, _)| rank)
+        let entries = self.entries.iter();
+        entries.filter_map(|(&rank, entry)| (entry.allocation.state != State::Idle).then_some(rank))
     }
 
     /// Returns the transfers that wait only for this queue or are arriving in good time, with their sources.
@@ -420,7 +409,7 @@ impl<Source: Copy + Ord> GrantQueue<Source> {
         &self,
         now: Timestamp,
     ) -> impl Iterator<Item = (Rank, Source)> {
-        let is_expected = move |entry: &Entry<Source>| match entry.state {
+        let is_expected = move |entry: &Entry<Source>| match entry.allocation.state {
             State::Waiting => (self.sources.get(&entry.source))
                 .is_none_or(|source| source.outstanding_bytes == 0 || source.recent_bytes > 0),
             State::Admitted(_) => now - entry.active_at < QUERY_INTERVAL,
@@ -439,11 +428,6 @@ impl<Source: Copy + Ord> GrantQueue<Source> {
     }
 
     pub(super) fn get_buffered_bytes(&self) -> u64 {
-        self.totals.buffered_bytes
-    }
-
-    /// Returns the sizes of the admitted transfers.
-    pub(super) fn get_reserved_bytes(&self) -> u64 {
-        self.totals.reserved_bytes.iter().sum::<u64>() + self.totals.slow_bytes
+        self.buffered_bytes
     }
 }

@@ -5,13 +5,19 @@ use quorate_types::time::Timestamp;
 
 /// A bundle is in memory as its payload, and unpacked until it is written.
 pub(super) const COPY_COUNT: u64 = 2;
-/// With less, small bundles would leave even a slow link idle between their receipts.
-const MIN_MEMORY_BYTES: u64 = 1 << 20;
+/// With less in a queue, small bundles would leave even a slow link idle between their receipts.
+const MIN_QUEUE_BYTES: u64 = 256 << 10;
+/// The eighths of the memory that the copies, the own bank's uploads and those of other banks get whatever the others hold.
+const GUARANTEED_EIGHTHS: [u64; 3] = [3, 1, 1];
+/// For each party, this much of interrupted transfers can be resumed at any limit.
+const MIN_IDLE_BYTES: u64 = 512 << 10;
 const MAX_MEMORY_BYTES: u64 = 512 << 20;
 /// What a party grants before it has seen anything arrive.
 pub(super) const MIN_WINDOW_BYTES: u64 = 2 << 20;
 /// A second of a link of 500 Mbit/s.
 const MAX_WINDOW_BYTES: u64 = 64 << 20;
+/// The window at 64 Mbit/s. With a smaller one, the senders may be slower than this party's link.
+pub(super) const FAST_WINDOW_BYTES: u64 = 5 << 20;
 /// The window covers this many periods of [`RELAY_QUEUE_DELAY`], and so grows by this factor per round trip.
 const WINDOW_GAIN: u64 = 8;
 
@@ -35,9 +41,28 @@ impl Default for TransferLimits {
 
 impl TransferLimits {
     /// Returns the limit for the sizes of all payloads.
-    pub(super) fn get_payload_bytes(self) -> u64 {
-        let size_bytes = self.available_bytes.max(self.guaranteed_bytes) / COPY_COUNT;
-        size_bytes.clamp(MIN_MEMORY_BYTES, MAX_MEMORY_BYTES)
+    fn get_payload_bytes(self) -> u64 {
+        (self.available_bytes.max(self.guaranteed_bytes) / COPY_COUNT).min(MAX_MEMORY_BYTES)
+    }
+
+    /// Returns the limit for each queue, from what each has `reserved_sizes`. A queue may use what the others leave.
+    pub(super) fn divide_memory(self, reserved_sizes: [u64; 3]) -> [u64; 3] {
+        let total_bytes = self.get_payload_bytes();
+        let min_sizes = GUARANTEED_EIGHTHS.map(|count| total_bytes / 8 * count);
+        let sizes: [_; 3] =
+            std::array::from_fn(|index| min_sizes[index].max(reserved_sizes[index]));
+        std::array::from_fn(|index| {
+            let other_bytes = sizes.iter().sum::<u64>() - sizes[index];
+            (total_bytes
+                .saturating_sub(other_bytes)
+                .max(min_sizes[index]))
+            .max(MIN_QUEUE_BYTES)
+        })
+    }
+
+    /// Returns the limit for the payloads that no quorum waits for: interrupted transfers, or spare copies.
+    pub(super) fn get_idle_bytes(self, party_count: usize) -> u64 {
+        (self.get_payload_bytes() / 2).max(party_count as u64 * MIN_IDLE_BYTES)
     }
 }
 

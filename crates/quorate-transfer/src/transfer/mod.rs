@@ -4,6 +4,7 @@ mod assembly;
 mod context;
 mod grants;
 mod incoming;
+mod ledger;
 mod limits;
 mod receiver;
 #[cfg(test)]

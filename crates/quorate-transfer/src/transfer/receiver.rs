@@ -23,9 +23,10 @@ use quorate_types::time::Timestamp;
 
 use self::forwarding::compute_report_interval;
 use super::context::{Action, Context};
-use super::grants::{GrantLimits, GrantQueue, MIN_GRANT_BYTES};
+use super::grants::{GrantQueue, MIN_GRANT_BYTES, WindowLimits};
 use super::incoming::{Incoming, Source, Stage, Transfer, Upstream};
-use super::limits::{ArrivalRate, COPY_COUNT, MIN_WINDOW_BYTES, TransferLimits};
+use super::ledger::MemoryLimits;
+use super::limits::{ArrivalRate, COPY_COUNT, FAST_WINDOW_BYTES, MIN_WINDOW_BYTES, TransferLimits};
 
 const MAX_TRANSFER_COUNT_PER_BANK: usize = 2048;
 /// No peer gets more than one such part of the window, so a silent one leaves the rest to the others.
@@ -80,7 +81,7 @@ impl Receiver {
             transfers: BTreeMap::new(),
             ranks: BTreeMap::new(),
             transfer_count: 0,
-            queues: std::array::from_fn(|_| GrantQueue::new()),
+            queues: [COPY_COUNT, 1, 1].map(GrantQueue::new),
             limits: TransferLimits::default(),
             arrival_rate: ArrivalRate::default(),
             sender: Sender::new(Some(party)),
@@ -108,14 +109,9 @@ impl Receiver {
         self.uploaded_bytes
     }
 
-    /// Returns the memory of the bundles in transit, each with its unpacked copy.
+    /// Returns the memory of the bundles in transit. A copy to store counts with its unpacked form.
     pub fn get_buffered_bytes(&self) -> u64 {
-        COPY_COUNT
-            * self
-                .queues
-                .iter()
-                .map(GrantQueue::get_buffered_bytes)
-                .sum::<u64>()
+        self.queues.iter().map(GrantQueue::get_buffered_bytes).sum()
     }
 
     /// Applies `limits` to all later grants.
@@ -203,14 +199,14 @@ impl Receiver {
         SignedRefusal { refusal, signature }
     }
 
-    /// Applies a range of a job with `deadline`, if that is known. The caller has checked that a client belongs to the
+    /// Applies a range of a job with `rank_time`, if that is known. The caller has checked that a client belongs to the
     /// transfer's bank.
     pub fn handle_range(
         &mut self,
         context: &mut Context,
         upstream: Upstream,
         range: TransferRange,
-        deadline: Option<Timestamp>,
+        rank_time: Option<Timestamp>,
     ) -> Result<(), Refusal> {
         if range.size_bytes > MAX_TRANSFER_BYTES || range.get_end() > range.size_bytes {
             return Err(Refusal::InvalidRequest(format!(
@@ -235,7 +231,7 @@ impl Receiver {
             self.uploaded_bytes += size_bytes;
         }
         self.update_limits(context);
-        self.apply_range(context, upstream, range, deadline);
+        self.apply_range(context, upstream, range, rank_time);
         self.flush_outputs(context);
         Ok(())
     }
@@ -245,7 +241,7 @@ impl Receiver {
         context: &mut Context,
         upstream: Upstream,
         range: TransferRange,
-        deadline: Option<Timestamp>,
+        rank_time: Option<Timestamp>,
     ) {
         let (now, id, purpose) = (context.now, &range.id, range.purpose);
         let rank = match purpose {
@@ -257,7 +253,7 @@ impl Receiver {
                 return self.send_status(context, upstream, id, status);
             }
             Purpose::Withdraw => return self.withdraw_transfer(upstream, id),
-            Purpose::Store | Purpose::Forward => self.open_transfer(now, &range, deadline),
+            Purpose::Store | Purpose::Forward => self.open_transfer(now, &range, rank_time),
         };
         let queue = &mut self.queues[select_queue(rank, purpose)];
         let transfer = self.transfers.get_mut(&rank);
@@ -320,18 +316,18 @@ impl Receiver {
         }
     }
 
-    /// Applies a message from `peer`. `get_deadline` returns that of a known job.
+    /// Applies a message from `peer`. `get_rank_time` returns that of a known job.
     pub fn handle_message(
         &mut self,
         context: &mut Context,
         peer: PartyId,
         message: Message,
-        get_deadline: impl FnOnce(&JobId) -> Option<Timestamp>,
+        get_rank_time: impl FnOnce(&JobId) -> Option<Timestamp>,
     ) {
         match message {
             Message::Range(range) => {
-                let deadline = get_deadline(&range.id.job);
-                let outcome = self.handle_range(context, Upstream::Peer(peer), *range, deadline);
+                let rank_time = get_rank_time(&range.id.job);
+                let outcome = self.handle_range(context, Upstream::Peer(peer), *range, rank_time);
                 if let Err(refusal) = outcome {
                     tracing::warn!(%peer, %refusal, "a forwarded range is invalid");
                 }
@@ -396,6 +392,7 @@ impl Receiver {
     pub fn handle_tick(&mut self, context: &mut Context, is_closed: impl Fn(&TransferId) -> bool) {
         self.sender
             .handle_tick(context.now, forwarding::list_peers(context));
+        (self.queues.iter_mut()).for_each(|queue| queue.end_turns(context.now));
         self.update_limits(context);
         if context.now >= self.next_sweep_at {
             self.next_sweep_at = context.now + REPORT_INTERVAL;
@@ -452,6 +449,9 @@ impl Receiver {
             } else if let Stage::Postponed(payload) = &incoming.stage {
                 self.tasks.push_back(Task::Store(id, payload.clone()));
                 incoming.stage = Stage::Processing(payload.clone());
+                if !rank.is_job_known() {
+                    self.queues[index].record_blocked_transfer(now, rank);
+                }
             } else if incoming.is_arriving() && !incoming.has_sender(now) {
                 self.queues[index].withdraw_request(rank);
             } else if purpose == Purpose::Forward && now >= incoming.report_at {
@@ -462,31 +462,45 @@ impl Receiver {
     }
 
     fn update_limits(&mut self, context: &Context) {
-        let memory_bytes = self.limits.get_payload_bytes();
-        self.sender.set_lingering_limit(memory_bytes);
+        let idle_bytes = self.limits.get_idle_bytes(context.peers.len() + 1);
+        self.sender.set_lingering_limit(2 * idle_bytes);
+        let reserved_sizes =
+            (self.queues.each_ref()).map(|queue| queue.ledger.get_reserved_bytes());
+        let sizes = self.limits.divide_memory(reserved_sizes);
+        for (queue, reserved_bytes) in self.queues.iter_mut().zip(sizes) {
+            queue.ledger.limits = MemoryLimits {
+                reserved_bytes,
+                held_bytes: u64::MAX,
+                idle_bytes,
+                min_count: 1,
+            };
+        }
+        // One large copy arrives, one is verified and one written.
+        self.queues[COPIES].ledger.limits.min_count = 3;
+        let capacity_bytes = self.sender.compute_capacity(COPY_QUEUE_DELAY);
+        self.queues[FOREIGN_UPLOADS].ledger.limits.held_bytes = MIN_WINDOW_BYTES + capacity_bytes;
+
         // Others can store and compute in this party's stead, but only it has its bank's inputs.
         let substitutes = context.responsive_peers - context.peer_view.self_suspects;
         let is_yielding =
             self.sender.is_link_needed(context.now) && substitutes.len() >= self.get_quorum_size();
         let window_bytes = self.arrival_rate.get_window_bytes();
-        let unlimited = GrantLimits {
-            memory_bytes: memory_bytes / 4,
-            min_large_count: 1,
-            held_bytes: u64::MAX,
+        let unlimited = WindowLimits {
             window_bytes: u64::MAX,
             source_bytes: u64::MAX,
+            transfer_bytes: u64::MAX,
+            has_probes: false,
         };
         self.queues[OWN_UPLOADS].limits = unlimited;
-        self.queues[COPIES].limits = GrantLimits {
-            memory_bytes: memory_bytes / 2,
-            // One arrives, one is verified and one written.
-            min_large_count: 3,
+        self.queues[COPIES].limits = WindowLimits {
             window_bytes: if is_yielding { 0 } else { window_bytes },
             source_bytes: window_bytes / WINDOW_PART_COUNT,
-            ..unlimited
+            transfer_bytes: MIN_GRANT_BYTES,
+            has_probes: window_bytes < FAST_WINDOW_BYTES
+                && !is_yielding
+                && !self.sender.is_link_slow(),
         };
-        self.queues[FOREIGN_UPLOADS].limits = GrantLimits {
-            held_bytes: MIN_WINDOW_BYTES + self.sender.compute_capacity(COPY_QUEUE_DELAY),
+        self.queues[FOREIGN_UPLOADS].limits = WindowLimits {
             window_bytes: if is_yielding { 0 } else { u64::MAX },
             source_bytes: MIN_GRANT_BYTES,
             ..unlimited
@@ -530,10 +544,10 @@ impl Receiver {
         &mut self,
         now: Timestamp,
         range: &TransferRange,
-        deadline: Option<Timestamp>,
+        rank_time: Option<Timestamp>,
     ) -> Rank {
         let (id, purpose) = (&range.id, range.purpose);
-        let rank = (self.find_rank(id)).unwrap_or_else(|| self.add_transfer(now, range, deadline));
+        let rank = (self.find_rank(id)).unwrap_or_else(|| self.add_transfer(now, range, rank_time));
         let (party, quorum_size) = (self.party, self.get_quorum_size());
         let transfer =
             (self.transfers.entry(rank)).or_insert_with(|| Transfer::new(now, id.clone()));
@@ -568,7 +582,7 @@ impl Receiver {
         &mut self,
         now: Timestamp,
         range: &TransferRange,
-        deadline: Option<Timestamp>,
+        rank_time: Option<Timestamp>,
     ) -> Rank {
         let id = &range.id;
         let ranks = self
@@ -584,7 +598,7 @@ impl Receiver {
         }
         let ranks = (self.ranks.entry(id.bank).or_default().entry(id.job.clone())).or_default();
         self.transfer_count += 1;
-        let mut rank = Rank::new(self.party, id, deadline, range.size_bytes, ranks.len());
+        let mut rank = Rank::new(self.party, id, rank_time, range.size_bytes, ranks.len());
         (rank.is_foreign, rank.serial_number) =
             (Some(id.bank) != self.own_bank, self.transfer_count);
         ranks.push(rank);

@@ -52,9 +52,16 @@ impl Receiver {
             Upstream::Client(..) => None,
         });
         let senders = PartySet::from_iter(senders);
-        let total_bytes: u64 = copies.iter().map(|copy| copy.len() as u64).sum();
-        let held_bytes = (upload.len() as u64 + total_bytes) / COPY_COUNT;
-        self.queues[select_queue(rank, Purpose::Forward)].set_held_bytes(rank, held_bytes);
+        // A copy for all parties is the upload itself, and only the own bank's upload is kept beside its copies.
+        let copy_bytes: usize = copies.iter().map(Bytes::len).sum();
+        let keeps_upload = copies.len() > 1 && !rank.is_foreign;
+        let buffered_bytes = (copy_bytes + usize::from(keeps_upload) * upload.len()) as u64;
+        let held_bytes = (buffered_bytes / COPY_COUNT).max(upload.len() as u64);
+        (self.queues[select_queue(rank, Purpose::Forward)]).set_held_bytes(
+            rank,
+            held_bytes,
+            buffered_bytes,
+        );
         let payloads = Payloads::Copies(copies, (!rank.is_foreign).then_some(upload));
         let receivers = self.roster.get_parties() - senders;
         let quorum = (receivers, quorum_size.saturating_sub(senders.len()));
@@ -182,7 +189,9 @@ impl Receiver {
     /// Returns whether uploads of other banks would wait for this party's slow link, and a quorum has faster ones.
     fn is_slower_than_peers(&self, context: &Context) -> bool {
         let quorum_size = self.get_quorum_size();
-        let queued_bytes = self.queues[FOREIGN_UPLOADS].get_reserved_bytes() * quorum_size as u64;
+        let ledger = &self.queues[FOREIGN_UPLOADS].ledger;
+        let queued_bytes =
+            (ledger.get_reserved_bytes() + ledger.get_slow_bytes()) * quorum_size as u64;
         let is_slow = self.sender.is_link_saturated(context.now)
             || (self.sender.is_link_slow()
                 && queued_bytes > self.sender.compute_capacity(STALL_TIMEOUT));

@@ -4,10 +4,11 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use quorate_api::transfer::timeouts::EVIDENCE_LIFETIME;
+use quorate_types::ids::{ClientId, MemberId};
 
 use super::*;
 
-/// Holds four copies and two uploads.
+/// Holds four copies, or three uploads.
 const SMALL_LIMITS: TransferLimits = TransferLimits {
     guaranteed_bytes: 4 << 20,
     available_bytes: 0,
@@ -82,25 +83,12 @@ fn clients_of_one_bank_get_grants_a_few_at_a_time() {
 
 #[test]
 fn receivers_without_memory_hold_back_a_sender_until_they_have_stored_its_bundles() {
-    measure_blocked_receivers(3 << 20);
-    assert!(measure_blocked_receivers(6 << 20) <= 6 << 20);
-}
-
-/// A known issue: each queue may exceed its part by one transfer.
-#[test]
-#[should_panic(expected = "peak_bytes=")]
-fn a_relay_stays_within_a_limit_of_a_few_bundles() {
-    let peak_bytes = measure_blocked_receivers(3 << 20);
-    assert!(peak_bytes <= 3 << 20, "peak_bytes={peak_bytes}");
-}
-
-/// Returns the highest peak memory of the receivers, whose disks are blocked for 13 s while a bank sends 30 inputs.
-fn measure_blocked_receivers(limit_bytes: u64) -> u64 {
+    const LIMIT_BYTES: u64 = 3 << 20;
     let mut network = Network::new(FAST_MBIT);
     for node in &mut network.nodes[1..] {
         node.is_disk_blocked = true;
         node.receiver.set_limits(TransferLimits {
-            available_bytes: limit_bytes,
+            available_bytes: LIMIT_BYTES,
             ..NO_MEMORY
         });
     }
@@ -112,15 +100,13 @@ fn measure_blocked_receivers(limit_bytes: u64) -> u64 {
     (network.nodes.iter_mut()).for_each(|node| node.is_disk_blocked = false);
     network.run_for(Duration::from_secs(3));
     assert_eq!(network.list_saved_transfers().len(), 30);
-    let peaks = network.nodes[1..]
-        .iter()
-        .map(|node| node.peak_buffered_bytes);
-    assert!(
-        peaks
-            .clone()
-            .all(|size_bytes| size_bytes >= limit_bytes / 2)
-    );
-    peaks.max().unwrap()
+    for node in &network.nodes[1..] {
+        let peak_bytes = node.peak_buffered_bytes;
+        assert!(
+            (LIMIT_BYTES / 2..=LIMIT_BYTES).contains(&peak_bytes),
+            "{peak_bytes}"
+        );
+    }
 }
 
 #[test]
@@ -184,19 +170,12 @@ fn frozen_senders_keep_the_memory_only_for_one_turn() {
 
 #[test]
 fn a_blocked_disk_at_the_own_party_does_not_delay_the_uploads_of_its_bank() {
-    measure_blocked_disk(0);
-    assert!(measure_blocked_disk(3 << 20) <= (3 << 20) + 3 * build_range(19).size_bytes + 1);
-}
-
-/// A known issue: the queue of copies has a minimum size.
-#[test]
-#[should_panic(expected = "peak_bytes=")]
-fn a_party_without_memory_buffers_one_upload_and_one_copy() {
-    let peak_bytes = measure_blocked_disk(0);
-    assert!(
-        peak_bytes <= 3 * build_range(19).size_bytes + 1,
-        "peak_bytes={peak_bytes}"
-    );
+    for limit_bytes in [0, 3 << 20] {
+        // One bundle is forwarded at any limit, and one more may wait for the disk.
+        let max_bytes = limit_bytes + 3 * build_range(19).size_bytes + 1;
+        let peak_bytes = measure_blocked_disk(limit_bytes);
+        assert!(peak_bytes <= max_bytes, "peak_bytes={peak_bytes}");
+    }
 }
 
 /// Returns the peak memory of the own party, whose disk is blocked while its bank saves 20 inputs.
@@ -226,21 +205,23 @@ fn measure_blocked_disk(limit_bytes: u64) -> u64 {
 }
 
 #[test]
-fn stalled_partial_bundles_are_evicted_only_beyond_the_memory_and_oldest_first() {
+fn stalled_partial_bundles_are_evicted_only_beyond_the_guaranteed_memory_and_oldest_first() {
     const PREFIX_BYTES: usize = 300_000;
-    // The memory for copies holds three prefixes.
-    for (stalled_count, evicted_count) in [(1, 0), (5, 2)] {
+    // The minimum for 11 parties holds 19 prefixes.
+    for (stalled_count, evicted_count) in [(1, 0), (21, 2)] {
         let mut network = Network::new(FAST_MBIT);
-        network.nodes[5].receiver.set_limits(SMALL_LIMITS);
+        network.nodes[5].receiver.set_limits(NO_MEMORY);
         for index in 0..stalled_count {
-            send_partial_copy(&mut network, (20 + index as u16, index), 0..PREFIX_BYTES);
+            send_partial_copy(&mut network, (0, index), 0..PREFIX_BYTES);
             network.run_for(TURN_TIMEOUT);
         }
         network.run_for(EVIDENCE_LIFETIME);
+        assert_eq!(send_partial_copy(&mut network, (0, 100), 0..100), 100);
+        assert_eq!(send_partial_copy(&mut network, (0, 101), 0..100), 0);
         for index in 0..stalled_count {
             let expected_bytes = usize::from(index >= evicted_count) * PREFIX_BYTES;
             assert_eq!(
-                send_partial_copy(&mut network, (20 + index as u16, index), 0..0),
+                send_partial_copy(&mut network, (0, index), 0..0),
                 expected_bytes
             );
         }
@@ -250,24 +231,20 @@ fn stalled_partial_bundles_are_evicted_only_beyond_the_memory_and_oldest_first()
 #[test]
 fn a_partial_bundle_whose_sender_waits_for_a_grant_is_not_evicted() {
     const PREFIX_BYTES: usize = 300_000;
+    const WAITING_COUNT: u64 = 21;
     let mut network = Network::new(FAST_MBIT);
-    for index in 0..21 {
-        send_partial_copy(&mut network, (20 + index as u16, index), 0..PREFIX_BYTES);
+    for index in 0..WAITING_COUNT {
+        send_partial_copy(&mut network, (0, index), 0..PREFIX_BYTES);
     }
-    // Unwritten copies take all the memory.
-    network.nodes[5].is_disk_blocked = true;
-    for index in 100..104 {
-        let mut range = build_range(index);
-        range.id.bank = BankId(index as u16);
-        network.send_to_party(GATEWAY, index, range);
-    }
-    network.nodes[5].receiver.set_limits(SMALL_LIMITS);
-    network.run_for(TURN_TIMEOUT + TURN_TIMEOUT / 10);
-    for _ in 0..20 {
-        for index in 0..21 {
+    network.run_for(TURN_TIMEOUT);
+    network.nodes[5].receiver.set_limits(NO_MEMORY);
+    for second in 0..20 {
+        // This transfer keeps the bank's only reservation.
+        send_partial_copy(&mut network, (0, 100), second..second + 1);
+        for index in 0..WAITING_COUNT {
             let bytes = PREFIX_BYTES..PREFIX_BYTES + 100;
             assert_eq!(
-                send_partial_copy(&mut network, (20 + index as u16, index), bytes),
+                send_partial_copy(&mut network, (0, index), bytes),
                 PREFIX_BYTES
             );
         }
@@ -316,14 +293,17 @@ fn a_copy_to_store_waits_neither_for_uploads_nor_for_withdrawn_copies() {
     let granted_count = (20..30)
         .filter(|&bank| announce_range(&mut network, bank.into(), build_upload(bank, bank.into())))
         .count();
-    assert_eq!(granted_count, 2);
-    let mut withdrawal = build_upload(22, 22);
+    assert_eq!(granted_count, 3);
+    let mut withdrawal = build_upload(23, 23);
     withdrawal.purpose = Purpose::Withdraw;
-    announce_range(&mut network, 22, withdrawal);
+    announce_range(&mut network, 23, withdrawal);
     assert!(announce_range(&mut network, 40, build_range(40)));
     network.run_for(TURN_TIMEOUT + TURN_TIMEOUT / 10);
     let granted = list_granted(&network);
-    assert!(granted.len() == 5 && !granted.contains(&22), "{granted:?}");
+    assert!(
+        granted.contains(&24) && !granted.contains(&23),
+        "{granted:?}"
+    );
 }
 
 #[test]
@@ -366,8 +346,13 @@ fn all_parties_grant_small_copies_in_one_order_and_large_ones_from_different_ban
     let list_first_banks = |size_bytes| {
         let mut network = Network::new(FAST_MBIT);
         let find_first_bank = |party: PartyId| {
-            // These grants fill the window, so that the others queue.
-            for (bank, index) in (100..104).chain(20..40).zip(0..) {
+            // These copies show a fast link, and the next 11 grants fill its window, so that the others queue.
+            for index in 1..=2 {
+                let mut range = build_range(index);
+                range.id.bank = BankId(50);
+                network.send_to_party(party, 1000 + index, range);
+            }
+            for (bank, index) in (100..111).chain(20..40).zip(0..) {
                 let mut range = TransferRange::new_query(build_range(0).id, size_bytes);
                 range.id.bank = BankId(bank);
                 range.size_bytes = if bank < 100 { size_bytes } else { 512 << 10 };
@@ -377,6 +362,7 @@ fn all_parties_grant_small_copies_in_one_order_and_large_ones_from_different_ban
             let mut withdrawal = TransferRange::new_query(build_range(0).id, 0);
             (withdrawal.id.bank, withdrawal.purpose) = (BankId(100), Purpose::Withdraw);
             network.send_to_party(party, 0, withdrawal);
+            assert!(!list_granted(&network).is_empty());
             list_granted(&network)
         };
         let parties = PartySet::with_all(PARTY_COUNT).iter();
@@ -418,13 +404,22 @@ fn the_inputs_of_many_banks_are_saved_in_the_order_of_their_jobs() {
 }
 
 #[test]
-fn a_frozen_sender_blocks_no_other_bank() {
+fn a_frozen_sender_blocks_no_other_bank_and_its_own_only_until_the_turn_timeout() {
     let mut network = Network::new(FAST_MBIT);
     network.nodes[5].receiver.set_limits(NO_MEMORY);
-    let mut send_prefix = |bank, index| send_partial_copy(&mut network, (bank, index), 0..100);
-    assert_eq!([0, 1, 2].map(|index| send_prefix(0, index)), [100, 100, 0]);
-    assert_eq!(send_prefix(20, 20), 100);
-    assert!((1..PARTY_COUNT as u16).all(|bank| send_prefix(bank, 100 + u64::from(bank)) == 100));
+    assert_eq!(send_partial_copy(&mut network, (0, 0), 0..100), 100);
+    assert_eq!(send_partial_copy(&mut network, (0, 1), 0..100), 0);
+    assert_eq!(send_partial_copy(&mut network, (20, 20), 0..100), 100);
+    for bank in 1..PARTY_COUNT as u16 {
+        let index = 100 + u64::from(bank);
+        assert_eq!(send_partial_copy(&mut network, (bank, index), 0..100), 100);
+    }
+    network.run_for(TURN_TIMEOUT);
+    assert_eq!(send_partial_copy(&mut network, (0, 1), 0..100), 100);
+    // The first transfer keeps its prefix, and now waits for the second.
+    assert_eq!(send_partial_copy(&mut network, (0, 0), 100..200), 100);
+    network.run_for(TURN_TIMEOUT);
+    assert_eq!(send_partial_copy(&mut network, (0, 0), 100..200), 200);
 }
 
 #[test]
@@ -456,9 +451,7 @@ fn the_partial_copies_of_one_bank_are_bounded_although_it_keeps_asking() {
     assert!(size_bytes <= 2 * 9 * PREFIX_BYTES as u64, "{size_bytes}");
 }
 
-/// A known issue: a grant occupies the window until its bytes arrive or its turn ends.
 #[test]
-#[should_panic(expected = "waits for the slow senders")]
 fn four_slow_senders_leave_a_grant_to_a_fifth() {
     let mut network = Network::new(FAST_MBIT);
     for bank in 20..25 {
@@ -469,9 +462,7 @@ fn four_slow_senders_leave_a_grant_to_a_fifth() {
     }
 }
 
-/// A known issue: only the transfers of the bank that holds the most are left out of the limit.
 #[test]
-#[should_panic(expected = "waits for the frozen senders")]
 fn two_frozen_senders_block_no_bank_without_a_party() {
     let mut network = Network::new(FAST_MBIT);
     network.nodes[5].receiver.set_limits(NO_MEMORY);
@@ -480,4 +471,111 @@ fn two_frozen_senders_block_no_bank_without_a_party() {
     }
     let received_bytes = send_partial_copy(&mut network, (22, 4), 0..100);
     assert_eq!(received_bytes, 100, "bank 22 waits for the frozen senders");
+}
+
+#[test]
+fn slow_senders_with_large_copies_do_not_limit_the_rate_of_a_fast_one() {
+    const SIZE_BYTES: u64 = 40 << 20;
+    /// 1 Mbit/s, for a round trip of 100 ms.
+    const SLOW_STEP_BYTES: u64 = 12_500;
+    const FAST_BANK: u16 = 30;
+    let mut network = Network::new(FAST_MBIT);
+    network.nodes[5]
+        .receiver
+        .set_limits(TransferLimits::default());
+    let data = Bytes::from(vec![0; SIZE_BYTES as usize]);
+    let mut offsets = BTreeMap::from_iter((20..=FAST_BANK).map(|bank| (bank, (0, 0))));
+    let mut send_granted_bytes = || {
+        for (&bank, (offset, granted_bytes)) in &mut offsets {
+            let (size_bytes, step_bytes) = match bank {
+                FAST_BANK => (SIZE_BYTES, SIZE_BYTES),
+                _ => (4 << 20, SLOW_STEP_BYTES),
+            };
+            // The last byte would start the verification.
+            let end = (*offset + step_bytes)
+                .min(*granted_bytes)
+                .min(size_bytes - 1);
+            let mut range = TransferRange::new_query(build_range(bank.into()).id, size_bytes);
+            (range.id.bank, range.offset) = (BankId(bank), *offset);
+            range.data = data.slice(*offset as usize..end as usize);
+            network.send_to_party(GATEWAY, bank.into(), range);
+            (*offset, *granted_bytes) = (end, network.get_status(bank.into()).granted_bytes);
+        }
+        network.run_for(Duration::from_millis(100));
+        offsets[&FAST_BANK].0 == SIZE_BYTES - 1
+    };
+    assert!(
+        (0..20).any(|_| send_granted_bytes()),
+        "the fast copy takes over 2 s"
+    );
+}
+
+#[test]
+fn three_banks_that_keep_stalling_delay_another_by_one_turn_at_most() {
+    for size_bytes in [4 << 20, 64 << 20] {
+        let mut network = Network::new(FAST_MBIT);
+        network.nodes[5].receiver.set_limits(TransferLimits {
+            guaranteed_bytes: 120 << 20,
+            available_bytes: 0,
+        });
+        let send_prefix = |network: &mut Network, bank: u16, job_index: u64| {
+            let (mut range, index) = (build_range(job_index), 100 * u64::from(bank) + job_index);
+            (range.id.bank, range.size_bytes) = (BankId(bank), size_bytes);
+            range.data.truncate(100);
+            network.send_to_party(GATEWAY, index, range);
+            network.get_status(index).received_bytes
+        };
+        for second in 0..10 {
+            for (bank, job_index) in
+                (20..23).flat_map(|bank| (0..20).map(move |index| (bank, index)))
+            {
+                send_prefix(&mut network, bank, job_index);
+            }
+            // A further bank comes with a later job, and leaves again.
+            if second > TURN_TIMEOUT.as_secs() {
+                let bank = 30 + second as u16;
+                assert_eq!(
+                    send_prefix(&mut network, bank, 99),
+                    100,
+                    "{size_bytes}, {second} s"
+                );
+                network.nodes[5].receiver.handle_client_closed(ClientId {
+                    member: MemberId(bank),
+                    connection: 100 * u64::from(bank) + 99,
+                });
+            }
+            network.run_for(Duration::from_secs(1));
+        }
+    }
+}
+
+#[test]
+fn the_inputs_of_the_main_job_are_saved_job_by_job_at_about_the_rate_of_the_links() {
+    const JOB_COUNT: u64 = 30;
+    let mut network = Network::new(FAST_MBIT);
+    network.is_wide_area = true;
+    network.run_for(Duration::from_millis(20));
+    let started_at_us = network.now_us;
+    let mut end_times_ms = [0; JOB_COUNT as usize];
+    let mut saved_count = 0;
+    for step in 0..200 {
+        // Each bank's host starts a submission every 10 ms.
+        for bank in (0..PARTY_COUNT as u8).filter(|_| step < JOB_COUNT) {
+            let index = 100 * u64::from(bank) + step;
+            let mut upload = build_upload(bank.into(), index);
+            upload.id.job = build_range(step).id.job;
+            network.send_to_party(PartyId(bank), index, upload);
+        }
+        network.run_for(Duration::from_millis(10));
+        let saved = network.list_saved_transfers();
+        for index in &saved[std::mem::replace(&mut saved_count, saved.len())..] {
+            end_times_ms[*index as usize % 100] = (network.now_us - started_at_us) / 1000;
+        }
+    }
+    assert_eq!(saved_count as u64, JOB_COUNT * PARTY_COUNT as u64);
+    // A job's copies take 27 ms of each link, and the round trips before the first receipts up to 900 ms.
+    let is_in_time = (0..)
+        .zip(end_times_ms)
+        .all(|(job, time_ms)| time_ms <= 900 + 27 * job);
+    assert!(is_in_time, "{end_times_ms:?}");
 }

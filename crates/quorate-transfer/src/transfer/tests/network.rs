@@ -63,6 +63,8 @@ pub(super) struct Network {
     pub message_count: usize,
     /// The one-way delay that the link of [`OWN_PARTY`] adds.
     pub added_latency: Duration,
+    /// Whether the one-way delays are spread over 20 to 150 ms.
+    pub is_wide_area: bool,
     /// The statuses that the bank's clients got, with the index of their transfer.
     pub statuses: Vec<(u64, TransferStatus)>,
 }
@@ -138,6 +140,7 @@ impl Network {
             in_flight: BTreeMap::new(),
             message_count: 0,
             added_latency: Duration::ZERO,
+            is_wide_area: false,
             statuses: Vec::new(),
         }
     }
@@ -202,7 +205,12 @@ impl Network {
     }
 
     fn get_latency(&self, sender: PartyId, receiver: PartyId) -> Duration {
-        Duration::from_millis(20 + 5 * u64::from(sender.0 + receiver.0))
+        let (sum, product) = (sender.0 + receiver.0, sender.0 * receiver.0);
+        let added_ms = match self.is_wide_area {
+            true => (37 * u64::from(sum) + 53 * u64::from(product)) % 131,
+            false => 5 * u64::from(sum),
+        };
+        Duration::from_millis(20 + added_ms)
             + u32::from([sender, receiver].contains(&OWN_PARTY)) * self.added_latency
     }
 
