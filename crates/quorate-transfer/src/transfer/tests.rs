@@ -2,6 +2,7 @@
 
 mod memory;
 mod network;
+mod routes;
 mod slow_parties;
 
 use std::time::Duration;

@@ -229,7 +229,15 @@ impl Sender {
             );
             is_waiting |= has_become_slow && !parties.is_empty();
         }
+        // What left before the link was measured waits in its queue.
+        let mut own_transfers = self
+            .transfers
+            .range(..Rank::FIRST_FOREIGN)
+            .map(|entry| entry.1);
         is_waiting
+            || (is_slow
+                && self.wire.in_flight_bytes > self.wire.link.compute_copy_window()
+                && own_transfers.any(|transfer| transfer.is_direct && transfer.missing_count > 0))
     }
 
     /// Sends the other banks' copies and then the own bank's spare ones, unless the own bank's bytes wait.

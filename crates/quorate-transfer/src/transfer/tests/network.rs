@@ -23,7 +23,6 @@ use crate::transfer::context::{Action, Context};
 use crate::transfer::{Receiver, Task, Upstream};
 
 pub(super) const PARTY_COUNT: usize = 11;
-pub(super) const QUORUM_SIZE: usize = 7;
 pub(super) const PART_BYTES: usize = 340_000;
 pub(super) const FAST_MBIT: u64 = 1000;
 pub(super) const BANK_COUNT: usize = 200;
@@ -57,7 +56,12 @@ pub(super) struct Node {
 
 pub(super) struct Network {
     pub now_us: u64,
+    pub parameters: SharingParameters,
     pub nodes: Vec<Node>,
+    /// The parties that the others know to be down.
+    pub stopped_parties: PartySet,
+    /// The sender, receiver, purpose and size of each range with data.
+    pub sent_ranges: Vec<(PartyId, PartyId, Purpose, usize)>,
     /// By arrival time and sequence number.
     pub in_flight: BTreeMap<(u64, usize), (PartyId, PartyId, Message)>,
     pub message_count: usize,
@@ -101,7 +105,11 @@ fn get_deadline(job: &JobId) -> Option<Timestamp> {
 
 impl Network {
     pub(super) fn new(bank_mbit: u64) -> Self {
-        let parameters = SharingParameters::new(PARTY_COUNT, 3).unwrap();
+        Self::with_parties(PARTY_COUNT, bank_mbit)
+    }
+
+    pub(super) fn with_parties(party_count: usize, bank_mbit: u64) -> Self {
+        let parameters = SharingParameters::with_default_threshold(party_count).unwrap();
         let (roster, _) =
             Roster::generate_with_banks(parameters, BANK_COUNT, &mut ChaCha8Rng::seed_from_u64(1));
         let build_node = |party| Node {
@@ -116,7 +124,7 @@ impl Network {
             } else {
                 FAST_MBIT
             },
-            queues: vec![VecDeque::new(); PARTY_COUNT],
+            queues: vec![VecDeque::new(); party_count],
             next_queue_index: 0,
             uplink_free_us: 0,
             downlink_free_us: 0,
@@ -133,12 +141,15 @@ impl Network {
         };
         Self {
             now_us: 1_000_000,
-            nodes: PartySet::with_all(PARTY_COUNT)
+            parameters,
+            nodes: PartySet::with_all(party_count)
                 .iter()
                 .map(build_node)
                 .collect(),
             in_flight: BTreeMap::new(),
             message_count: 0,
+            stopped_parties: PartySet::default(),
+            sent_ranges: Vec::new(),
             added_latency: Duration::ZERO,
             is_wide_area: false,
             statuses: Vec::new(),
@@ -174,7 +185,7 @@ impl Network {
             .flat_map(|(index, status)| status.outcomes.iter().map(|(party, _)| (*index, *party)));
         let is_last = |&(index, party): &(u64, PartyId)| {
             let parties = signers.entry(index).or_default();
-            parties.insert(party) && parties.len() == QUORUM_SIZE
+            parties.insert(party) && parties.len() == self.parameters.get_quorum_size()
         };
         receipts.filter(is_last).map(|(index, _)| index).collect()
     }
@@ -205,10 +216,13 @@ impl Network {
     }
 
     fn get_latency(&self, sender: PartyId, receiver: PartyId) -> Duration {
-        let (sum, product) = (sender.0 + receiver.0, sender.0 * receiver.0);
+        let (sum, product) = (
+            u64::from(sender.0 + receiver.0),
+            u64::from(sender.0) * u64::from(receiver.0),
+        );
         let added_ms = match self.is_wide_area {
-            true => (37 * u64::from(sum) + 53 * u64::from(product)) % 131,
-            false => 5 * u64::from(sum),
+            true => (37 * sum + 53 * product) % 131,
+            false => 5 * sum,
         };
         Duration::from_millis(20 + added_ms)
             + u32::from([sender, receiver].contains(&OWN_PARTY)) * self.added_latency
@@ -229,7 +243,7 @@ impl Network {
                 let (sender, party, message) = entry.remove();
                 (self.nodes[party.to_index()].unread_messages).push((sender, message));
             }
-            for party in PartySet::with_all(PARTY_COUNT).iter() {
+            for party in PartySet::with_all(self.nodes.len()).iter() {
                 self.deliver_messages(party);
                 if self.now_us.is_multiple_of(20_000) {
                     self.run_party(party, |receiver, context| {
@@ -262,13 +276,21 @@ impl Network {
             {
                 return;
             }
-            node.next_queue_index = (node.next_queue_index + 1) % PARTY_COUNT;
+            node.next_queue_index = (node.next_queue_index + 1) % node.queues.len();
             let index = node.next_queue_index;
             let Some((_, Message::Range(range))) = node.queues[index].pop_front() else {
                 continue;
             };
             let bit_count = 8 * range.data.len() as u64;
             node.sent_bytes += range.data.len();
+            if !range.data.is_empty() {
+                (self.sent_ranges).push((
+                    sender,
+                    PartyId(index as u8),
+                    range.purpose,
+                    range.data.len(),
+                ));
+            }
             node.uplink_free_us =
                 node.uplink_free_us.max(self.now_us) + bit_count / node.bandwidth_mbit;
             let (sent_us, peer) = (node.uplink_free_us, &mut self.nodes[index]);
@@ -300,21 +322,25 @@ impl Network {
         party: PartyId,
         handle: impl FnOnce(&mut Receiver, &mut Context),
     ) {
-        let round_trip_times: [_; PARTY_COUNT] =
-            std::array::from_fn(|index| Some(2 * self.get_latency(party, PartyId(index as u8))));
+        let parties = PartySet::with_all(self.nodes.len());
+        let round_trip_times = Vec::from_iter(
+            parties
+                .iter()
+                .map(|peer| Some(2 * self.get_latency(party, peer))),
+        );
         let node = &mut self.nodes[party.to_index()];
-        if node.is_frozen {
+        if node.is_frozen || self.stopped_parties.contains(party) {
             return;
         }
-        let peers = PartySet::with_all(PARTY_COUNT).without_party(party);
+        let peers = parties.without_party(party);
         let context = &mut quorate_component::context::Context {
             now: Timestamp(self.now_us),
             party,
             peers,
-            responsive_peers: peers,
+            responsive_peers: peers - self.stopped_parties,
             wall_clock: Default::default(),
             peer_view: quorate_component::peers::PeerView {
-                recent_peers: peers,
+                recent_peers: peers - self.stopped_parties,
                 round_trip_times: &round_trip_times,
                 is_link_congested: node.is_congested,
                 ..Default::default()
@@ -327,11 +353,7 @@ impl Network {
                 (node.peak_buffered_bytes).max(node.receiver.get_buffered_bytes());
             match node.receiver.poll_task() {
                 Some(Task::Split(id, upload)) => {
-                    let copies = BundleData::split_payload(
-                        upload,
-                        quorate_math::SharingParameters::with_default_threshold(PARTY_COUNT)
-                            .unwrap(),
-                    );
+                    let copies = BundleData::split_payload(upload, self.parameters);
                     node.receiver.handle_copies(context, &id, copies);
                 }
                 Some(Task::Store(id, copy)) => node.unwritten_copies.push((id, copy)),
