@@ -69,6 +69,7 @@ class ReportOptions(JobOptions, TableOptions, total=False):
     round_to: int | Decimal | str
     floor: bool
     min_holders: int
+    coded_inputs: bool
     # The path of a report set's TOML file, or one mapping per `[[report]]` table.
     reports: str | os.PathLike[str] | Sequence[Mapping[str, Any]]
 
@@ -84,6 +85,7 @@ class AmendmentOptions(TableOptions, total=False):
     top: int
     round_to: int | Decimal | str
     min_holders: int
+    coded_inputs: bool
     reports: str | os.PathLike[str] | Sequence[Mapping[str, Any]]
 
 

@@ -14,6 +14,7 @@ FIXED_OPTIONS = ["--every=1h", "--floor", "--currency=EUR", "--as-of=2027-01-06T
 OPTION_VALUES = {
     "deadline": ["5m", "6m"],
     "wait_for_deadline": [True, False],
+    "coded_inputs": [True, False],
     "max_input_age": ["2days", "3days"],
     "min_banks": [3, 4],
     "recipients": [["bank-01", RISK_DESK], ["bank-02"]],

@@ -530,7 +530,7 @@ fn build_parameters(script: &JobScript, is_dealt: bool) -> JobParameters {
         }),
         deadline: script.deadline,
         min_bank_count: Some(0),
-        has_coded_inputs: script.has_coded_inputs,
+        has_coded_inputs: Some(script.has_coded_inputs),
         ..parameters
     }
 }

@@ -33,7 +33,7 @@ pub struct CommandCluster {
     #[deref(forward)]
     cluster: TemporaryCluster,
     executable: PathBuf,
-    has_coded_inputs: bool,
+    has_coded_inputs: Option<bool>,
 }
 
 /// The times of an `input submit` process that has exited with status 0.
@@ -139,7 +139,7 @@ impl CommandCluster {
             command.arg("--reports").arg(path);
         }
         command.arg(format!("--top={}", selection.top_count));
-        command.args(self.has_coded_inputs.then_some("--coded-inputs"));
+        command.args((self.has_coded_inputs).map(|is_coded| format!("--coded-inputs={is_coded}")));
         let holder_count = selection.min_holder_count;
         command.args((holder_count > 0).then(|| format!("--min-holders={holder_count}")));
         command.args(period.map(|period| format!("--every={}s", period.as_secs())));

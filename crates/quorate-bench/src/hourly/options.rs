@@ -23,9 +23,9 @@ pub struct HourlyOptions {
     /// Creates each report with this `--min-holders`
     #[arg(long, value_name = "M", default_value_t = 0)]
     pub min_holders: usize,
-    /// Creates each report with coded inputs
-    #[arg(long)]
-    pub coded_inputs: bool,
+    /// Creates each report with this `--coded-inputs`
+    #[arg(long, value_name = "BOOL", num_args = 0..=1, require_equals = true, default_missing_value = "true")]
+    pub coded_inputs: Option<bool>,
     /// Starts each submission at a random time within this interval
     #[arg(long, value_name = "DURATION", default_value = "0s", value_parser = humantime::parse_duration)]
     pub spread: Duration,

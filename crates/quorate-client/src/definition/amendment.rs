@@ -68,6 +68,8 @@ pub struct AmendmentOptions {
     /// The fewest banks with a nonzero net amount in a released row; `0` removes the rule. No input is carried
     /// across a change.
     pub min_holders: Option<usize>,
+    /// Whether each party stores only a piece of the new inputs to a report.
+    pub coded_inputs: Option<bool>,
     /// The TOML text of the `[[report]]` tables of a set. It needs the list.
     pub reports: Option<String>,
     /// The sheet of a workbook that has the counterparty list.

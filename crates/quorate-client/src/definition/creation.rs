@@ -16,6 +16,7 @@ use quorate_api::specification::{
 use quorate_api::stored_list::{ListEncoder, StoredList};
 use quorate_circuit::Program;
 use quorate_files::{CounterpartyList, ListFileOptions, ResolvedReport};
+use quorate_math::{CodedScheme, MAX_PRSS_PARTY_COUNT};
 use quorate_types::ids::{MemberId, encode_value};
 use quorate_types::roster::Roster;
 use quorate_types::signed::Signed;
@@ -33,6 +34,8 @@ use crate::roster::chain::collect_definitions;
 pub(crate) const DEFAULT_DEADLINE: Duration = Duration::from_secs(600);
 const DEFAULT_INPUT_AGE: Duration = Duration::from_secs(24 * 3600);
 const DEFAULT_INPUT_AGE_PERIOD_COUNT: u32 = 3;
+/// With fewer banks, the hops of the reduction cost more time than the smaller inputs save.
+const MIN_CODED_BANK_COUNT: usize = 32;
 
 /// The parameters of a new job.
 #[derive(Clone, Debug)]
@@ -65,12 +68,9 @@ pub struct JobParameters {
     pub as_of: Option<Timestamp>,
     /// Makes the job recur.
     pub series: Option<Series>,
-    /// Whether the banks upload the inputs of a report or a set in the coded form.
-    ///
-    /// At 100 parties that cuts an upload from 21 MB to 0.6 MB, and a party stores 28 kB of it instead of 330. It is off,
-    /// and no command selects it, until the steps in `journal/coded-inputs.md` are done.
-    #[doc(hidden)]
-    pub has_coded_inputs: bool,
+    /// Whether the banks upload the inputs of a report or a set in the coded form. By default they do above 13 parties,
+    /// and from 32 banks on if that saves bytes.
+    pub has_coded_inputs: Option<bool>,
 }
 
 impl JobParameters {
@@ -90,7 +90,7 @@ impl JobParameters {
             currency: None,
             as_of: None,
             series: None,
-            has_coded_inputs: false,
+            has_coded_inputs: None,
         }
     }
 
@@ -198,7 +198,8 @@ impl JobParameters {
             is_filtered_first: false,
             has_fixed_minimum: false,
             has_signed_slots: true,
-            has_coded_inputs: self.has_coded_inputs && !matches!(self.program, Program::Custom(_)),
+            has_coded_inputs: !matches!(self.program, Program::Custom(_))
+                && (self.has_coded_inputs).unwrap_or_else(|| prefers_coded_inputs(roster)),
             list_program: find_list_program(&self.program),
             counterparties: list.as_ref().map(|list| list.root.0),
             recipients,
@@ -236,6 +237,14 @@ impl JobParameters {
             },
         ))
     }
+}
+
+/// Returns whether a report is faster with coded inputs. With a code dimension of 1, a piece is as large as the input.
+fn prefers_coded_inputs(roster: &Roster) -> bool {
+    let parameters = roster.get_parameters();
+    parameters.party_count > MAX_PRSS_PARTY_COUNT
+        || (roster.get_bank_count() >= MIN_CODED_BANK_COUNT
+            && CodedScheme::compute_dimension(parameters) > 1)
 }
 
 /// Returns the program of `decided`, if `requested` with its `program` repeats it. A client of another

@@ -58,6 +58,8 @@ pub struct JobOptions {
     pub floor: bool,
     /// A report releases only rows in which at least this many included banks have a nonzero net amount.
     pub min_holders: Option<usize>,
+    /// Whether each party stores only a piece of a report's inputs. By default it does above 13 parties, and from 32 banks on.
+    pub coded_inputs: Option<bool>,
     /// Makes a report set. It is the TOML text of the `[[report]]` tables, which name columns of the list.
     pub reports: Option<String>,
     /// The sheet of a workbook that has the counterparty list.
@@ -140,6 +142,7 @@ impl JobOptions {
             ("round_to", self.round_to.is_some()),
             ("floor", self.floor),
             ("min_holders", self.min_holders.is_some()),
+            ("coded_inputs", self.coded_inputs.is_some()),
             ("reports", self.reports.is_some()),
         ];
         if let Some((name, _)) = report_options.into_iter().find(|&(_, is_set)| is_set) {
@@ -171,6 +174,7 @@ impl JobOptions {
             recipients: self.recipients,
             min_bank_count: self.min_banks,
             min_holder_count: self.min_holders,
+            has_coded_inputs: self.coded_inputs,
             waits_for_deadline: self.wait_for_deadline,
             currency: self.currency.map(|code| code.to_ascii_uppercase()),
             as_of: parse_time("as_of", self.as_of.as_deref())?,

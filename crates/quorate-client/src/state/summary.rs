@@ -50,6 +50,9 @@ pub struct JobSummary {
     /// Whether the job stays open until its deadline.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub waits_for_deadline: bool,
+    /// Whether each party stores only a piece of each input.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_coded_inputs: bool,
     /// The number of the latest amendment that applies to this occurrence.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub amendment: Option<u32>,
@@ -154,6 +157,7 @@ impl JobSummary {
             deadline_at: format_time(instance.get_deadline()),
             min_bank_count: specification.min_bank_count,
             waits_for_deadline: specification.waits_for_deadline,
+            has_coded_inputs: specification.has_coded_inputs,
             amendment: specification
                 .get_amendment()
                 .map(|amendment| amendment.number),

@@ -44,8 +44,8 @@ pub(crate) enum JobRegister {
     EndTime,
     /// Decides how the job has ended in the previous roster epoch.
     InheritedOutcome,
-    /// Decides the sharing of the sum of coded inputs whose ID starts with these words.
-    Sum { id_prefix: [u32; 3] },
+    /// Decides a sharing of a sum of coded inputs whose ID starts with these words.
+    Sum { id_prefix: [u32; 2], position: u32 },
     /// Decides whether the job has finished or failed.
     Outcome,
     /// Decides the engine's dealing register `index`, after the occurrence's own amendments.
@@ -98,7 +98,10 @@ impl JobRegister {
             } => (PREPARATION, [amendment_count, attempt, compiler_version]),
             Self::EndTime => (END_TIME, [0; 3]),
             Self::InheritedOutcome => (INHERITED_OUTCOME, [0; 3]),
-            Self::Sum { id_prefix } => (SUM, id_prefix),
+            Self::Sum {
+                id_prefix: [first, second],
+                position,
+            } => (SUM, [first, second, position]),
             Self::Outcome => (OUTCOME, [0; 3]),
             Self::Dealing {
                 compiler_version,
@@ -141,7 +144,10 @@ impl JobRegister {
             },
             (END_TIME, [0, 0, 0]) => Self::EndTime,
             (INHERITED_OUTCOME, [0, 0, 0]) => Self::InheritedOutcome,
-            (SUM, id_prefix) => Self::Sum { id_prefix },
+            (SUM, [first, second, position]) => Self::Sum {
+                id_prefix: [first, second],
+                position,
+            },
             (OUTCOME, [0, 0, 0]) => Self::Outcome,
             (DEALING, [amendment_count, index, compiler_version]) => Self::Dealing {
                 compiler_version,

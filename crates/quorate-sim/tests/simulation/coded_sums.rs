@@ -1,17 +1,23 @@
 //! Sums of coded inputs that several jobs have in common, and false reports about their inputs.
 
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeSet;
+use std::rc::Rc;
 use std::time::Duration;
 
 use quorate_api::coded_input::Alterations;
+use quorate_component::storage::BlobName;
 use quorate_math::SharingParameters;
 use quorate_protocol::message::{DirectoryMessage, Message};
 use quorate_protocol::{ExchangeMessage, ReductionMessage};
 use quorate_sim::altered_client::Forgery;
 use quorate_sim::history::{EventKind, FaultKind, InputSeed};
 use quorate_sim::{ClusterConfig, JobScript, Simulation};
-use quorate_types::ids::{BankSet, PartyId};
+use quorate_types::ids::{BankSet, Digest, PartyId};
+use rayon::prelude::*;
 
 use crate::common::{TestResult, select_parties, start_cluster};
+use crate::input_resharing::wait_for_inputs;
 use crate::party_changes::{SECOND, SHAPE, TIMEOUT};
 
 const PERIOD: Duration = Duration::from_secs(20);
@@ -93,4 +99,57 @@ fn one_party_and_its_bank_get_no_other_input_declared_lost() -> TestResult {
         status.lost_banks
     );
     Ok(())
+}
+
+fn list_content_blobs(simulation: &Simulation) -> BTreeSet<Digest> {
+    let blobs = RefCell::new(BTreeSet::new());
+    simulation.count_stored_blobs(
+        |name| matches!(name, BlobName::Content(digest) if blobs.borrow_mut().insert(digest)),
+    );
+    blobs.into_inner()
+}
+
+/// Deletes `lost_count` of the 4 shares of a sum, `delay` after they are stored. Returns whether a party has reported a loss.
+fn lose_shares_of_sum(lost_count: usize, delay: Duration) -> TestResult<bool> {
+    let parameters =
+        SharingParameters::new(4, 1).and_then(SharingParameters::with_dealt_randomness);
+    let config = ClusterConfig {
+        latency: SECOND / 10..=SECOND / 10,
+        ..ClusterConfig::new(parameters.expect("allowed"))
+    };
+    let simulation = &mut start_cluster(config, 1)?;
+    let mut job = JobScript {
+        has_coded_inputs: true,
+        ..JobScript::new("job", SHAPE, BankSet::with_all(4).iter())
+    };
+    (job.submissions.iter_mut()).for_each(|submission| submission.delay = 5 * SECOND);
+    simulation.start_job(job);
+    wait_for_inputs(simulation, 4)?;
+    let input_blobs = list_content_blobs(simulation);
+    simulation.run_until("the shares are stored", TIMEOUT, |simulation| {
+        list_content_blobs(simulation).len() == input_blobs.len() + 4
+    })?;
+    let shares = &list_content_blobs(simulation) - &input_blobs;
+    simulation.run_for(delay);
+    let has_report = Rc::new(Cell::new(false));
+    let recorded_flag = has_report.clone();
+    simulation.set_message_filter(move |_, message| {
+        if let Message::Directory(DirectoryMessage::Reduction(message)) = message
+            && format!("{message:?}").contains("lost_position: Some(0)")
+        {
+            recorded_flag.set(true);
+        }
+    });
+    (shares.into_iter().take(lost_count)).for_each(|blob| simulation.delete_public_blob(blob));
+    wait_for_result(simulation, "job")?;
+    Ok(has_report.get())
+}
+
+#[test]
+fn a_lost_sharing_of_a_sum_is_dealt_again_from_the_inputs() -> TestResult {
+    [3, 4].into_par_iter().try_for_each(|lost_count| {
+        let outcomes = (0..4).map(|step| lose_shares_of_sum(lost_count, step * SECOND / 8));
+        assert!(outcomes.collect::<TestResult<Vec<_>>>()?.contains(&true));
+        Ok(())
+    })
 }

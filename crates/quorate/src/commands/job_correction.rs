@@ -60,6 +60,9 @@ struct ChangeArguments {
     /// The fewest banks with a nonzero net amount in a released row; 0 removes the rule. No input is carried across a change
     #[arg(long, value_name = "M")]
     min_holders: Option<usize>,
+    /// Whether each party stores only a piece of each new input
+    #[arg(long, value_name = "BOOL", num_args = 0..=1, require_equals = true, default_missing_value = "true")]
+    coded_inputs: Option<bool>,
     /// A member that gets the result, in place of the current ones; may be repeated
     #[arg(long = "recipient", value_name = "NAME", value_delimiter = ',')]
     recipients: Vec<String>,
@@ -116,6 +119,7 @@ impl AmendCommand {
             top: changes.top,
             round_to: changes.round_to,
             min_holders: changes.min_holders,
+            coded_inputs: changes.coded_inputs,
             reports,
             sheet: changes.sheet,
             column: join_columns(&changes.columns),

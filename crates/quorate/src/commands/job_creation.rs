@@ -50,7 +50,7 @@ pub struct CreateCommand {
     #[arg(long, value_name = "TIME")]
     as_of: Option<String>,
     /// Run this program file instead of the concentration report; with inputs by ID, it needs --counterparties
-    #[arg(long, value_name = "FILE", conflicts_with_all = ["reports", "top", "all_totals", "round_to", "floor", "min_holders"])]
+    #[arg(long, value_name = "FILE", conflicts_with_all = ["reports", "top", "all_totals", "round_to", "floor", "min_holders", "coded_inputs"])]
     program: Option<PathBuf>,
     #[command(flatten)]
     connection: ConnectionOptions,
@@ -89,9 +89,9 @@ struct ReportArguments {
     /// Release only counterparties to which at least M included banks have a nonzero net amount
     #[arg(long, value_name = "M")]
     min_holders: Option<usize>,
-    /// For `quorate-bench`; see `JobParameters::has_coded_inputs`
-    #[arg(long, hide = true)]
-    coded_inputs: bool,
+    /// Whether each party stores only a piece of each input [default: above 13 parties, and from 32 banks on]
+    #[arg(long, value_name = "BOOL", num_args = 0..=1, require_equals = true, default_missing_value = "true")]
+    coded_inputs: Option<bool>,
 }
 
 /// Returns the text of the file that defines a report set. Errors name the file.
@@ -127,13 +127,13 @@ impl CreateCommand {
             round_to: self.report.round_to,
             floor: self.report.floor,
             min_holders: self.report.min_holders,
+            coded_inputs: self.report.coded_inputs,
             reports: None,
             sheet: self.report.sheet,
             column: join_columns(&self.report.columns),
         };
         let id = self.id.clone();
-        let has_coded_inputs = self.report.coded_inputs;
-        let mut parameters = read_within_timeout(&mut self.connection.timeout, move || {
+        let parameters = read_within_timeout(&mut self.connection.timeout, move || {
             options.reports = self
                 .report
                 .reports
@@ -153,7 +153,6 @@ impl CreateCommand {
                 }
             })
         })?;
-        parameters.has_coded_inputs = has_coded_inputs;
         self.connection.run_with_client(async |client, deadline| {
             let started_at = client.get_wall_time();
             let job = client.create_job(&parameters, deadline).await?;

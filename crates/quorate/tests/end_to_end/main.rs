@@ -7,6 +7,7 @@ mod abandoned_changes;
 mod audit_export;
 mod audit_files;
 mod banks;
+mod coded_inputs;
 mod command;
 mod command_timeouts;
 mod commands;

@@ -11,7 +11,7 @@ use std::sync::mpsc;
 use std::time::Duration;
 
 use quorate_api::refusal::Refusal;
-use quorate_client::{ClientConfig, Job, JobParameters, JobResult, JobState};
+use quorate_client::{AmendmentOptions, ClientConfig, Job, JobParameters, JobResult, JobState};
 use quorate_files::{Exposures, format_amount};
 use quorate_node::NodeConfig;
 use quorate_node::storage::{Storage, StorageEvent};
@@ -368,6 +368,20 @@ async fn check_series(upgraded: &UpgradedCluster) {
     }
 }
 
+/// The coded inputs of `hourly@4` are added to the release's input of the last bank.
+async fn check_coded_series(upgraded: &UpgradedCluster) {
+    let (cluster, id) = (&upgraded.cluster, "hourly".parse().unwrap());
+    let options = AmendmentOptions {
+        coded_inputs: Some(true),
+        ..AmendmentOptions::default()
+    };
+    let amendment = (cluster.desk).amend_series(&id, options, None, cluster.get_deadline());
+    let job = amendment.await.unwrap();
+    assert_eq!(job.instance.occurrence, Some(4));
+    assert!(job.instance.get_specification().has_coded_inputs);
+    check_series(upgraded).await;
+}
+
 /// The repaired party is needed for the quorum, after the parties have begun to delete unused data.
 async fn check_repair(upgraded: &UpgradedCluster) {
     let cluster = &upgraded.cluster;
@@ -500,6 +514,8 @@ macro_rules! define_0_2_0_tests {
             sets_keep_their_results_and_inputs: check_sets,
             #[ignore = "second tier"]
             a_series_keeps_its_amendment: check_amended_series,
+            #[ignore = "second tier"]
+            a_saved_input_is_added_to_coded_ones: check_coded_series,
             #[ignore = "second tier"]
             an_occurrence_can_be_restated: check_restatement
         );

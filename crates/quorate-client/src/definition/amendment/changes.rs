@@ -87,6 +87,9 @@ impl AmendmentOptions {
             .series
             .ok_or_else(|| Refusal::NotSeries(old.id.clone()))?;
         series.max_input_age = self.max_input_age.unwrap_or(series.max_input_age);
+        if self.coded_inputs.is_some() && job.get_custom_program().is_some() {
+            return Err(build_error("coded_inputs", "it applies only to a report"));
+        }
         let changes = [
             ("top", self.top.is_some()),
             ("recipients", !self.recipients.is_empty()),
@@ -157,7 +160,7 @@ impl AmendmentOptions {
             currency: old.currency.clone(),
             as_of: old.as_of,
             series: Some(series),
-            has_coded_inputs: old.has_coded_inputs,
+            has_coded_inputs: self.coded_inputs.or(Some(old.has_coded_inputs)),
             ..parameters
         })
     }

@@ -2,10 +2,9 @@
 //!
 //! Each choice of dealers gives other polynomials, so a register of the job decides one sharing. A party gives it a
 //! receipt once its own share is on disk. Until the job is archived, every party then needs its share, and reads
-//! and repairs it like that of a reshared input.
+//! and repairs it like that of a reshared input. A lost sharing is replaced from the inputs.
 
 use std::collections::BTreeMap;
-use std::collections::btree_map::Entry;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -18,11 +17,11 @@ use quorate_transfer::content::{BlobKind, Need, NeedSet, Urgency};
 use quorate_types::ids::{Digest, PartyId, PartySet, encode_value};
 use quorate_types::time::Timestamp;
 use rand::CryptoRng;
-use serde::{Deserialize, Serialize};
 
+use super::sum_registers::{Decision, find_open_register, iter_decisions};
 use super::{ReductionMessage, Reductions, SumSource, find_old_share};
 use crate::context::Context;
-use crate::directory::{Directory, Job, JobRegister, JobRegisters};
+use crate::directory::{Directory, Job};
 use crate::inputs::reshared::{Replacement, ShareFiles};
 use crate::inputs::share_repair::RepairOutput;
 use crate::inputs::{InputOutput, InputRequest, PartDescriptor, PartId, Sources};
@@ -46,41 +45,35 @@ pub(crate) struct DealtSums {
     /// The sums whose shares this party has failed to store, and when it asks the dealers again.
     paused_sums: BTreeMap<Digest, Timestamp>,
     decided_sums: BTreeMap<Digest, DecidedSum>,
+    /// The sums whose reads must be repeated from a later sharing.
+    replaced_sums: Vec<Digest>,
     next_scan_at: Timestamp,
-}
-
-/// The value of a register.
-#[derive(Serialize, Deserialize)]
-struct Decision {
-    /// A later roster epoch inherits the register, but neither has nor needs the sharing.
-    epoch: Digest,
-    id: Digest,
-    replacement: Replacement,
 }
 
 struct DecidedSum {
     job: JobId,
+    position: u32,
+    /// Its ID is the header under which the store serves the share, so a repair never mixes two sharings.
     replacement: Replacement,
+    /// Whether too few parties hold their shares, so that the parties decide another sharing.
+    is_lost: bool,
     /// The blob with this party's share.
     needs: NeedSet,
 }
 
-fn to_part(id: Digest) -> PartId {
-    PartId {
-        header: id,
-        index: 0,
-    }
-}
-
-fn build_register(id: Digest) -> JobRegister {
-    let (words, _) = id.0.as_chunks();
-    JobRegister::Sum {
-        id_prefix: std::array::from_fn(|index| u32::from_le_bytes(words[index])),
-    }
+fn to_part(header: Digest) -> PartId {
+    PartId { header, index: 0 }
 }
 
 fn has_job(directory: &Directory, id: &JobId) -> bool {
     directory.get_job(id).is_some() && !directory.get_archive().contains_job(id)
+}
+
+impl DecidedSum {
+    fn release_share(self, context: &mut Context, sources: &mut Sources) {
+        self.needs.release_needs(context, sources.content);
+        (sources.store).handle_released(context, sources.content, self.replacement.id);
+    }
 }
 
 impl DealtSums {
@@ -98,12 +91,13 @@ impl DealtSums {
             last_blobs: BTreeMap::new(),
             paused_sums: BTreeMap::new(),
             decided_sums: BTreeMap::new(),
+            replaced_sums: Vec::new(),
             next_scan_at: Timestamp::default(),
         }
     }
 
     pub(super) fn is_decided(&self, id: Digest) -> bool {
-        self.decided_sums.contains_key(&id)
+        self.decided_sums.get(&id).is_some_and(|sum| !sum.is_lost)
     }
 
     /// Starts to answer `request` with this party's share of the sum `id`, if its sharing is decided.
@@ -114,11 +108,13 @@ impl DealtSums {
         id: Digest,
         request: InputRequest,
     ) -> Option<()> {
-        self.decided_sums.get(&id)?;
-        sources
-            .store
-            .get_own_shares()?
-            .load_part(context, sources.content, to_part(id), request);
+        let sum = self.decided_sums.get(&id).filter(|sum| !sum.is_lost)?;
+        sources.store.get_own_shares()?.load_part(
+            context,
+            sources.content,
+            to_part(sum.replacement.id),
+            request,
+        );
         Some(())
     }
 
@@ -179,14 +175,19 @@ impl DealtSums {
                     .insert(id, blob.as_ref().map(|(digest, _)| *digest));
                 (to_part(id), job, replacement, blob?)
             }
-            InputOutput::ShareRepair(repair @ RepairOutput::Correction(part, _))
-                if self.is_decided(part.header) =>
-            {
-                let DecidedSum {
-                    job, replacement, ..
-                } = &self.decided_sums[&part.header];
+            InputOutput::ShareRepair(repair @ RepairOutput::Correction(part, _)) => {
+                let mut sums = self.decided_sums.iter();
+                let Some((
+                    &id,
+                    DecidedSum {
+                        job, replacement, ..
+                    },
+                )) = sums.find(|(_, sum)| sum.replacement.id == part.header)
+                else {
+                    return Some(InputOutput::ShareRepair(repair));
+                };
                 (
-                    part,
+                    to_part(id),
                     job.clone(),
                     *replacement,
                     sources
@@ -237,25 +238,30 @@ impl DealtSums {
         (sources, directory): (&mut Sources, &Directory),
         job: &JobId,
     ) {
-        let kind = build_register(Digest::default()).to_index().kind;
-        for (key, value) in directory.get_registers().iter_kind(&job.to_group(), kind) {
-            if let Ok(Decision {
-                epoch,
-                id,
-                replacement,
-            }) = postcard::from_bytes(value)
-                && (epoch, key.index)
-                    == (self.keys.roster.get_epoch(), build_register(id).to_index())
-                && SumSource::Plan(job.clone(), 0).to_exchange_id(id) == id
-                && let Entry::Vacant(entry) = self.decided_sums.entry(id)
-            {
-                entry.insert(DecidedSum {
-                    job: job.clone(),
-                    replacement,
-                    needs: NeedSet::default(),
-                });
-                self.update_part(context, sources, id);
+        let epoch = self.keys.roster.get_epoch();
+        for (
+            position,
+            Decision {
+                id, replacement, ..
+            },
+        ) in iter_decisions(directory.get_registers(), job, epoch)
+        {
+            if (self.decided_sums.get(&id)).is_some_and(|sum| sum.position >= position) {
+                continue;
             }
+            let sum = DecidedSum {
+                job: job.clone(),
+                position,
+                replacement,
+                is_lost: false,
+                needs: NeedSet::default(),
+            };
+            if let Some(previous) = self.decided_sums.insert(id, sum) {
+                sources.store.restart_loss_proof(previous.replacement.id);
+                previous.release_share(context, sources);
+                self.replaced_sums.push(id);
+            }
+            self.update_part(context, sources, id);
         }
     }
 
@@ -275,34 +281,34 @@ impl DealtSums {
         needs.retain_needs(context, sources.content, |blob| {
             Some(blob) == part.correction
         });
-        sources
-            .store
-            .get_own_shares()?
-            .set_parts(context, sources.content, id, vec![part]);
+        sources.store.get_own_shares()?.set_parts(
+            context,
+            sources.content,
+            replacement.id,
+            vec![part],
+        );
         Some(())
     }
 
     /// Finds the decided sums, and frees those of archived jobs and the shares that their registers have rejected.
     fn scan_jobs(&mut self, context: &mut Context, sources: &mut Sources, directory: &Directory) {
-        let jobs = (directory.get_jobs().values()).filter(|job| {
-            job.instance.get_specification().has_coded_inputs && job.get_plan().is_some()
-        });
+        // A job of either form can carry coded inputs.
+        let jobs = (directory.get_jobs().values()).filter(|job| job.get_plan().is_some());
         for job in jobs.map(Job::get_id).filter(|job| has_job(directory, job)) {
             self.apply_decisions(context, (sources, directory), &job);
         }
         let is_kept = |job: &JobId| !directory.is_synced() || has_job(directory, job);
-        for (id, sum) in self
+        for (_, sum) in self
             .decided_sums
             .extract_if(.., |_, sum| !is_kept(&sum.job))
         {
-            sum.needs.release_needs(context, sources.content);
-            sources.store.handle_released(context, sources.content, id);
+            sum.release_share(context, sources);
         }
         self.files
             .update_retention(context, sources.content, |_, (part, id), job| {
                 is_kept(job)
                     && (self.decided_sums.get(&part.header))
-                        .is_none_or(|sum| sum.replacement.id == id)
+                        .is_none_or(|sum| sum.is_lost || sum.replacement.id == id)
             });
     }
 
@@ -358,20 +364,25 @@ impl Reductions {
         dealt.paused_sums.retain(|_, time| context.now < *time);
         // A decided sum stays while its pieces arrive, which saves its repair.
         (dealt.moving_sums).retain(|&id, _| dealt.resharing.is_progressing(Item::Sum(id)));
-        for (&id, reduction) in &self.reductions {
-            let exchange = &reduction.exchange;
+        for (&id, reduction) in &mut self.reductions {
+            let is_deferred = reduction.is_deferred(context.now, self.is_link_reserved);
+            let exchange = &mut reduction.exchange;
             let SumSource::Plan(job, _) = &exchange.source else {
                 continue;
             };
             let job = job.with_report(None);
-            if !has_job(directory, &job)
-                || reduction.is_deferred(context.now, self.is_link_reserved)
-            {
+            if !has_job(directory, &job) || is_deferred {
                 continue;
             }
             if !dealt.is_decided(id) {
                 dealt.apply_decisions(context, (sources, directory), &job);
             }
+            exchange.lost_position = dealt.decided_sums.get_mut(&id).and_then(|sum| {
+                // The few parties that hold their shares have no proof of their own.
+                sum.is_lost |= sources.store.is_lost(sources.content, sum.replacement.id)
+                    || exchange.count_loss_reports(sum.position) > dealt.keys.parameters.threshold;
+                sum.is_lost.then_some(sum.position)
+            });
             if dealt.is_decided(id) || !exchange.has_waiting_job() {
                 continue;
             }
@@ -380,7 +391,7 @@ impl Reductions {
                 .iter_held_replacements(sources.content, to_part(id))
             {
                 let (key, value) = (
-                    job.to_register_key(build_register(id)),
+                    find_open_register(directory.get_registers(), &job, id, exchange.lost_position),
                     encode_value(&Decision {
                         epoch: dealt.keys.roster.get_epoch(),
                         id,
@@ -398,6 +409,10 @@ impl Reductions {
             if !dealt.paused_sums.contains_key(&id) {
                 dealt.moving_sums.insert(id, (job, exchange.urgency));
             }
+        }
+        for id in dealt.replaced_sums.drain(..) {
+            let sums = self.waiters.values_mut().flat_map(|waiter| &mut waiter.ids);
+            (sums.filter(|sum| **sum == (id, Some(false)))).for_each(|sum| sum.1 = None);
         }
         (dealt.last_blobs).retain(|id, _| dealt.moving_sums.contains_key(id));
         (dealt.resharing).set_items(

@@ -58,6 +58,7 @@ struct PeerRequest {
     /// Each with whether it has been sent.
     fragments: BTreeMap<FragmentId, bool>,
     is_awaited: bool,
+    lost_position: Option<u32>,
     expires_at: Timestamp,
 }
 
@@ -69,6 +70,8 @@ pub(super) struct Exchange {
     pub needs_share: bool,
     /// Whether a job of this party waits for the sum.
     pub is_awaited: bool,
+    /// See [`Request::lost_position`].
+    pub lost_position: Option<u32>,
     /// By party, the inputs whose seeds for it are wrong.
     pub invalid_headers: BTreeMap<PartyId, BTreeSet<Digest>>,
     id: Digest,
@@ -112,6 +115,7 @@ impl Exchange {
             own_sum: None,
             needs_share: false,
             is_awaited: false,
+            lost_position: None,
             invalid_headers: BTreeMap::new(),
             id,
             party,
@@ -145,6 +149,13 @@ impl Exchange {
     /// Returns whether a job of any party waits for the sum.
     pub(super) fn has_waiting_job(&self) -> bool {
         self.is_awaited || self.requests.values().any(|request| request.is_awaited)
+    }
+
+    /// Returns how many parties have found the sharing at `position` lost.
+    pub(super) fn count_loss_reports(&self, position: u32) -> usize {
+        (self.requests.values())
+            .filter(|request| request.lost_position == Some(position))
+            .count()
     }
 
     /// Returns this party's share of each range, once it has them all.
@@ -242,6 +253,7 @@ impl Exchange {
                 PeerRequest {
                     fragments,
                     is_awaited,
+                    lost_position: request.lost_position,
                     expires_at,
                 },
             );
@@ -357,6 +369,7 @@ impl Exchange {
             urgency: self.urgency,
             fragments,
             is_awaited: self.is_awaited,
+            lost_position: self.lost_position,
             is_refresh: false,
         }
     }

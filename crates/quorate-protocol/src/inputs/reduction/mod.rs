@@ -6,6 +6,7 @@
 mod dealt;
 mod exchange;
 mod message;
+mod sum_registers;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -135,15 +136,6 @@ impl Reductions {
                 .into_iter()
                 .filter_map(move |(header, count)| (count >= min_count).then_some(header))
         }))
-    }
-
-    /// Yields the IDs of the sums that `plan` waits for.
-    pub(crate) fn iter_awaited_sums(&self, plan: PlanDigest) -> impl Iterator<Item = Digest> {
-        let waiters = self
-            .waiters
-            .values()
-            .filter(move |waiter| waiter.request.consumer == Consumer::Engine(plan));
-        waiters.flat_map(|waiter| waiter.ids.iter().map(|&(id, _)| id))
     }
 
     fn insert_reduction(
@@ -393,12 +385,13 @@ impl Reductions {
             return;
         };
         for (&number, waiter) in &mut self.waiters {
-            for (index, (id, is_read)) in waiter
-                .ids
-                .iter_mut()
-                .enumerate()
-                .filter(|(_, (_, is_read))| is_read.is_none())
-            {
+            for (index, (id, is_read)) in waiter.ids.iter_mut().enumerate() {
+                if *is_read == Some(false) && !dealt.is_decided(*id) {
+                    *is_read = None;
+                }
+                if is_read.is_some() {
+                    continue;
+                }
                 let (consumer, input) = (Consumer::Reduction(number), InputId::from_bank(index, 0));
                 *is_read = (dealt.load_sum(
                     context,
