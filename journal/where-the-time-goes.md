@@ -161,3 +161,8 @@ One run each, with 2 cores per party, coded inputs and 60 s of lead time. The dr
   No party had prepared them all. From 187 s on, each party ran 1 to 4 jobs and the others waited for memory. A bare quorum advances only the jobs that all its parties have admitted.
 
 The next questions need no separate machines: what a coded input waits for at a bare quorum, and how much memory a dealt job reserves at 100 parties.
+
+## Question for separate machines: the profile of one party among a hundred
+
+One host cannot run 100 parties with 30 full jobs, and the simulator has no sockets, TLS or kernel. So what do the two cores of one party do, and which messages does it get,
+while 30 jobs are prepared and their inputs arrive? That needs the 101 machines once, for four minutes, on the unchanged code, with `perf` on one of them.

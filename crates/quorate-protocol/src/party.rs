@@ -222,7 +222,7 @@ impl Party {
     /// Returns whether a control message for all peers is queued.
     fn run_timers(&mut self, now: Timestamp) -> bool {
         self.read_retries.start_due_reads(now, &mut self.outbox);
-        (self.router).set_link_slow(self.components.service.get_uploads().is_link_slow(now));
+        (self.router).set_link_slow(self.components.service.get_uploads().link.is_slow(now));
         let changes = self.router.update_routes(now);
         let engine = &self.components.resources.engine;
         let registers = self.components.resources.directory.get_registers();

@@ -20,10 +20,10 @@ use super::timeouts::{
 const MBIT: f64 = 125_000.0;
 /// From this rate on, a copy for each party is about as quick as one upload to a relay.
 const FAST_RATE: f64 = 64.0 * MBIT;
-/// Below this rate, other traffic would delay the bank's inputs.
-const SLOW_RATE: f64 = 25.0 * MBIT;
+/// Below this rate in bytes per second, other traffic would delay the bank's inputs.
+pub const SLOW_RATE: f64 = 25.0 * MBIT;
 /// The slowest supported link.
-const MIN_RATE: f64 = MBIT;
+pub const MIN_RATE: f64 = MBIT;
 /// What an unmeasured link carries to a relay at once, and the smallest sample that proves a fast link.
 pub(super) const FIRST_FLIGHT_BYTES: u64 = 80 << 10;
 /// An unmeasured link repeats up to this much of an upload to two further peers, because one could be slow itself.
@@ -34,7 +34,7 @@ const MIN_WINDOW_BYTES: u64 = 64 << 10;
 const UNMEASURED_WINDOW_BYTES: u64 = 4 << 20;
 const MIN_RANGE_BYTES: u64 = 8 << 10;
 const MAX_RANGE_BYTES: u64 = 512 << 10;
-const PACING_GAIN: f64 = 1.25;
+const MAX_PACING_GAIN: f64 = 2.0;
 const MAX_DELIVERY_COUNT: usize = 128;
 
 /// What the owner of a [`super::Sender`] knows about the other parties.
@@ -76,12 +76,20 @@ struct Path {
     round_trip_time: Duration,
     /// The latest that the receiver's clock has been when an answer arrived, relative to this one.
     clock_offset_us: Option<i64>,
+    /// How long the last answered range has waited, and when its answer arrived.
+    last_delay: (Duration, Timestamp),
 }
 
 impl Path {
     fn get_min_round_trip_time(&self) -> Duration {
         let times = self.min_round_trip_times.into_iter().flatten();
         times.min().unwrap_or_default()
+    }
+
+    /// Returns how long the last range has waited, unless that was long ago.
+    fn get_recent_delay(&self, now: Timestamp) -> Option<Duration> {
+        let (delay, time) = self.last_delay;
+        (now - time < delay + REPORT_INTERVAL).then_some(delay)
     }
 
     fn record_round_trip_time(&mut self, time: Duration) {
@@ -124,8 +132,6 @@ struct Estimate {
     is_fast: bool,
     /// Whether a needed range has waited in a queue since the rate was last above [`SLOW_RATE`].
     has_queue: bool,
-    /// How long the last answered range has waited.
-    last_delay: Duration,
     /// When the link has carried all ranges, at its rate.
     drained_at: Timestamp,
 }
@@ -210,10 +216,11 @@ impl Link {
     ///
     /// A slow link is paced, because TCP sends at once what a fast link once allowed, and a burst would overflow the queue.
     /// While answers are late, its ranges continue.
-    pub(super) fn has_room(&self, relay: PartyId, in_flight_bytes: u64) -> bool {
+    pub(super) fn has_room(&self, now: Timestamp, relay: PartyId, in_flight_bytes: u64) -> bool {
         let has_window = !self.late_parties.contains(relay)
             && in_flight_bytes < self.compute_relay_window(relay);
-        let may_continue = self.estimate.last_delay
+        let delay = (self.paths.get(relay.to_index())).and_then(|path| path.get_recent_delay(now));
+        let may_continue = delay.unwrap_or_default()
             < 2 * (RELAY_QUEUE_DELAY + self.peers.queueing_delay)
             && self.get_in_flight_bytes(relay)
                 < self.compute_capacity(self.get_round_trip_time(relay) + QUERY_INTERVAL);
@@ -272,6 +279,22 @@ impl Link {
         }
     }
 
+    /// The rate is a lower bound, so the link gets what fills its queue within a round trip to `party`.
+    /// A range also waits in its socket while TCP's window grows, so only the shortest delay shows that queue.
+    fn compute_pacing_gain(&self, now: Timestamp, party: PartyId) -> f64 {
+        let delays = self
+            .paths
+            .iter()
+            .flat_map(|path| path.get_recent_delay(now));
+        let Some(delay) = delays.min() else {
+            return 1.0;
+        };
+        let target_delay = RELAY_QUEUE_DELAY * 3 / 4 + 2 * self.peers.queueing_delay;
+        let round_trip_time = self.get_round_trip_time(party) + TICK_INTERVAL;
+        let gain = (round_trip_time + target_delay).div_duration_f64(round_trip_time + delay);
+        gain.clamp(1.0, MAX_PACING_GAIN)
+    }
+
     /// Records a range in the queue to `party`, behind `backlog_bytes`.
     pub(super) fn record_range(
         &mut self,
@@ -282,13 +305,7 @@ impl Link {
     ) {
         if size_bytes > 0 {
             self.active_at = now;
-            // The rate is a lower bound, so the link gets more while its queue is short.
-            let gain = match self.estimate.last_delay
-                < RELAY_QUEUE_DELAY / 2 + 2 * self.peers.queueing_delay
-            {
-                true => PACING_GAIN,
-                false => 1.0,
-            };
+            let gain = self.compute_pacing_gain(now, party);
             let duration =
                 Duration::from_secs_f64(size_bytes as f64 / (gain * self.get_rate()).max(MIN_RATE));
             let drained_at = &mut self.estimate.drained_at;
@@ -343,7 +360,7 @@ impl Link {
         self.classify_party(now, party);
         if size_bytes > 0 {
             let delay = delay.max(u32::from(is_outdated) * RELAY_QUEUE_DELAY / 2);
-            self.estimate.last_delay = delay;
+            self.get_path(party).last_delay = (delay, now);
             let has_waited = delay > RELAY_QUEUE_DELAY / 2 + 2 * self.peers.queueing_delay
                 && sent_at >= self.resumed_at;
             let delivery = Delivery {

@@ -15,7 +15,7 @@ mod stream;
 pub mod timeouts;
 
 pub use self::bundle_data::BundleData;
-pub use self::link::{PROBE_BYTES, Peers};
+pub use self::link::{MIN_RATE, PROBE_BYTES, Peers, SLOW_RATE};
 pub use self::message::{
     ForwardingStatus, Message, Purpose, SignedRefusal, StorageOutcome, TransferId, TransferRange,
     TransferStatus,

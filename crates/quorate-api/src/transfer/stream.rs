@@ -47,6 +47,14 @@ impl Stream {
         }
     }
 
+    /// Lets the first `unscheduled_bytes` leave without a grant, unless the receiver has rejected a range.
+    pub(super) fn raise_unscheduled_limit(&mut self, unscheduled_bytes: u64) {
+        if self.first_sequence == 0 {
+            let limit_bytes = unscheduled_bytes.min(self.get_size_bytes());
+            self.limit_bytes = self.limit_bytes.max(limit_bytes);
+        }
+    }
+
     pub(super) fn get_size_bytes(&self) -> u64 {
         self.payload.len() as u64
     }

@@ -51,7 +51,9 @@ impl Party {
             PartyEvent::Computed(output) => self.handle_computed(now, output),
             PartyEvent::Usage(usage) => {
                 let time = self.clocks.get_wall_clock().offset.to_wall_time(now);
-                self.components.service.tracer.record_usage(time, usage)
+                let service = &mut self.components.service;
+                (service.get_uploads_mut().link).set_received_bytes(usage.received_bytes as u64);
+                service.tracer.record_usage(time, usage)
             }
             PartyEvent::DeferredSnapshots(has_snapshots) => {
                 self.components.runs.migration.has_deferred_snapshots = has_snapshots

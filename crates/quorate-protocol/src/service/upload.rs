@@ -1,8 +1,7 @@
 //! Verifies and stores the blobs that clients upload.
 
-mod link_reservation;
-mod list_prefetch;
 mod list_uploads;
+mod own_link;
 mod repair_delays;
 mod verification_load;
 mod verified_bundles;
@@ -38,9 +37,8 @@ use quorate_types::ids::{BankId, ClientId, Digest, PartyId};
 use quorate_types::roster::LiveRoster;
 use quorate_types::time::Timestamp;
 
-use self::link_reservation::LinkReservation;
-use self::list_prefetch::ListPrefetch;
 use self::list_uploads::{ListUploads, OfferOutcome};
+use self::own_link::OwnLink;
 use self::repair_delays::RepairDelays;
 use self::verification_load::{VerificationCost, VerificationLoad};
 pub(super) use self::verified_bundles::BundleState;
@@ -98,9 +96,8 @@ pub(crate) struct Uploads {
     unverified: VerificationLoad,
     verified_bundles: VerifiedBundles,
     unwritten: Vec<UnwrittenUpload>,
-    list_prefetch: ListPrefetch,
     list_uploads: ListUploads,
-    link_reservation: LinkReservation,
+    pub(crate) link: OwnLink,
     repair_delays: RepairDelays,
     next_scan_at: Timestamp,
 }
@@ -115,9 +112,8 @@ impl Uploads {
             unverified: VerificationLoad::default(),
             verified_bundles: VerifiedBundles::default(),
             unwritten: Vec::new(),
-            list_prefetch: ListPrefetch::default(),
             list_uploads: ListUploads::default(),
-            link_reservation: LinkReservation::default(),
+            link: OwnLink::default(),
             repair_delays: RepairDelays::default(),
             next_scan_at: Timestamp::default(),
         }
@@ -125,12 +121,7 @@ impl Uploads {
 
     /// Returns whether this party's bank needs its link now.
     pub(crate) fn is_link_reserved(&self, now: Timestamp) -> bool {
-        self.transfers.is_link_saturated(now) || self.link_reservation.is_needed(now)
-    }
-
-    /// Returns whether this party's bank has recently needed the link for longer than a fast one is needed.
-    pub(crate) fn is_link_slow(&self, now: Timestamp) -> bool {
-        now < self.link_reservation.get_slow_link_end()
+        self.transfers.is_link_saturated(now) || self.link.is_needed(now)
     }
 
     /// Returns whether a range of a bundle has arrived in the last seconds.
@@ -249,31 +240,14 @@ impl Uploads {
         self.start_tasks(context, resources);
         if context.now >= self.next_scan_at {
             self.next_scan_at = context.now + SCAN_INTERVAL;
-            self.steer_fetches(context, resources);
+            self.postpone_repairs(context, resources);
+            self.link.fetch_lists(context, resources);
         }
-        let prefetch = &mut self.list_prefetch;
-        prefetch.record_fetched_bytes(context.now, resources.content.get_fetched_bytes());
-        let is_list_slow =
-            prefetch.needs_link(context.now, |list| resources.content.is_fetching(list));
-        let is_saturated = self.transfers.is_link_saturated(context.now);
-        if is_saturated {
-            let registers = resources.directory.get_registers_mut();
-            registers.delay_votes_until(context.now + link_reservation::MIN_DURATION);
-        }
-        if is_saturated || is_list_slow {
-            resources
-                .content
-                .reserve_link_until(context.now + link_reservation::MIN_DURATION);
-            let time = self.link_reservation.record_need(context.now);
-            resources.engine.reserve_link_until(context, time);
-        } else if (self.link_reservation).poll_release(self.transfers.get_fast_sample_time()) {
-            resources.engine.release_link(context);
-        }
-        (resources.content).set_slow_link_until(self.link_reservation.get_slow_link_end());
+        (self.link).handle_tick(context, resources, &self.transfers);
     }
 
-    /// Holds back the repair of the inputs that are on their way, and fetches the missing lists of open jobs.
-    fn steer_fetches(&mut self, context: &mut Context, resources: &mut Resources) {
+    /// Holds back the repair of the inputs that are on their way.
+    fn postpone_repairs(&mut self, context: &mut Context, resources: &mut Resources) {
         // No signature covers an announcement, so it counts only for an input of its own bank and job.
         let is_in_slot = |id: &&TransferId| {
             let slot = (resources.directory.get_job(&id.job))
@@ -289,16 +263,6 @@ impl Uploads {
             .filter(is_in_slot);
         for header in (self.repair_delays).select_headers(context.now, ids.map(|id| id.header)) {
             (resources.content).postpone_repair(header, context.now + 2 * SCAN_INTERVAL);
-        }
-        let lists = (resources.directory.iter_open_jobs())
-            .filter_map(|(_, job)| job.instance.get_specification().counterparties)
-            .map(|list| list.digest);
-        let missing = (BTreeSet::from_iter(lists).into_iter())
-            .flat_map(|list| resources.content.iter_list_blobs(list))
-            .filter(|&list| !resources.content.is_durable(list))
-            .collect();
-        for list in self.list_prefetch.update_lists(context.now, missing) {
-            resources.content.load_blob(context, list, CLIENT_PRIORITY);
         }
     }
 

@@ -222,20 +222,24 @@ impl Sender {
             if link.is_paused(now) {
                 return true;
             }
-            if !link.has_room(party, self.wire.in_flight_bytes) {
+            if !link.has_room(now, party, self.wire.in_flight_bytes) {
                 match link.late_parties.contains(party) {
                     true => is_late = true,
                     false => return true,
                 }
                 continue;
             }
+            // A relay whose own bank needs its link grants nothing, and gets only the first flight.
+            let unscheduled_bytes = match link.is_slow() || link.is_fast() {
+                true => allowance_bytes,
+                false => FIRST_FLIGHT_BYTES,
+            };
             if delegate.is_none() {
-                // A relay whose own bank needs its link grants nothing, and gets only the first flight.
-                let unscheduled_bytes = match link.is_slow() || link.is_fast() {
-                    true => allowance_bytes,
-                    false => FIRST_FLIGHT_BYTES,
-                };
                 transfer.delegate_upload(now, party, unscheduled_bytes);
+            } else if link.is_slow()
+                && let Some(stream) = transfer.upload_streams.get_mut(&party)
+            {
+                stream.raise_unscheduled_limit(unscheduled_bytes);
             }
             // The probes go first, so that the delay that they cause counts for the upload's ranges.
             if let Some(upload) = &transfer.upload {
@@ -246,7 +250,7 @@ impl Sender {
             };
             while stream.is_sendable()
                 && !self.wire.link.is_paused(now)
-                && (self.wire.link).has_room(party, self.wire.in_flight_bytes)
+                && (self.wire.link).has_room(now, party, self.wire.in_flight_bytes)
             {
                 let max_bytes = self.wire.link.compute_range_bytes(stream.sent_bytes);
                 let range = TransferRange {

@@ -98,6 +98,18 @@ fn a_bank_at_10_mbit_sends_no_more_at_once_than_a_queue_of_100_ms_holds() {
     );
 }
 
+/// Other traffic, and TCP's slow start, make the first samples far too low.
+#[test]
+fn a_slow_link_reaches_its_rate_soon_after_a_low_first_measurement() {
+    let mut network = Network::new(2);
+    network.start_transfers(10);
+    network.run_for(Duration::from_millis(700));
+    network.nodes[0].bandwidth_mbit = 10;
+    // The rest takes 2,580 ms.
+    let duration_ms = network.wait_until_saved(9);
+    assert!(duration_ms < 3200, "{duration_ms}");
+}
+
 #[test]
 fn small_inputs_do_not_renew_an_ended_saturation() {
     let mut network = Network::new(1);
