@@ -97,6 +97,7 @@ One file per design decision: the problem, the options, their measurements and w
 - [Submissions over a slow link](submissions.md)
 - [Uploads that the receivers schedule](upload-scheduling.md)
 - [The slow bank's link](slow-bank.md)
+- [Filling a slow bank's uplink from the first second](slow-downlink.md)
 - [Slow disks](slow-disks.md)
 
 ## Speed and memory

@@ -206,6 +206,12 @@ impl Link {
         (self.paths.get(party.to_index())).map_or(0, |path| path.in_flight_bytes)
     }
 
+    /// Returns whether a slow link's ranges still arrive at `party`, after a wait that a retransmission explains.
+    pub(super) fn is_delivering(&self, now: Timestamp, party: PartyId) -> bool {
+        let delay = self.paths[party.to_index()].get_recent_delay(now);
+        self.is_slow() && delay.is_some_and(|delay| delay < QUERY_INTERVAL)
+    }
+
     /// Returns the bytes that occupy the window.
     pub(super) fn sum_in_flight_bytes(&self) -> u64 {
         let parties = (self.reachable_parties - self.late_parties).iter();
@@ -279,7 +285,7 @@ impl Link {
         }
     }
 
-    /// The rate is a lower bound, so the link gets what fills its queue within a round trip to `party`.
+    /// The rate is a lower bound, so the link gets what brings its queue to the target within a round trip to `party`.
     /// A range also waits in its socket while TCP's window grows, so only the shortest delay shows that queue.
     fn compute_pacing_gain(&self, now: Timestamp, party: PartyId) -> f64 {
         let delays = self
@@ -291,8 +297,9 @@ impl Link {
         };
         let target_delay = RELAY_QUEUE_DELAY * 3 / 4 + 2 * self.peers.queueing_delay;
         let round_trip_time = self.get_round_trip_time(party) + TICK_INTERVAL;
+        let target_delay = delay.clamp(target_delay, 2 * target_delay);
         let gain = (round_trip_time + target_delay).div_duration_f64(round_trip_time + delay);
-        gain.clamp(1.0, MAX_PACING_GAIN)
+        gain.clamp(1.0 / MAX_PACING_GAIN, MAX_PACING_GAIN)
     }
 
     /// Records a range in the queue to `party`, behind `backlog_bytes`.

@@ -97,7 +97,8 @@ impl Sender {
                 && stream.sent_bytes == stream.confirmed_bytes
                 && now - delegation.progressed_at.max(link.resumed_at) > timeout;
             let is_unfit = !status.can_forward || status.is_ended;
-            let is_silent = link.silent_parties.contains(party)
+            let is_silent = (link.silent_parties.contains(party)
+                && !link.is_delivering(now, party))
                 || (is_stuck && link.late_parties.contains(party));
             let is_stuck = is_stuck && !is_silent;
             if (link.reachable_parties.contains(party) && !is_unfit)

@@ -111,6 +111,20 @@ fn a_slow_link_reaches_its_rate_soon_after_a_low_first_measurement() {
 }
 
 #[test]
+fn a_relay_that_answers_late_after_a_retransmission_keeps_its_uploads() {
+    let mut network = Network::new(10);
+    network.start_transfers(12);
+    network.run_for(Duration::from_secs(1));
+    for _ in 0..3 {
+        network.nodes[0].uplink_free_us += 170_000;
+        network.run_for(Duration::from_millis(200));
+    }
+    network.wait_until_saved(11);
+    let copy_count = network.count_sent_copies(OWN_PARTY);
+    assert!(copy_count < 12.5, "{copy_count}");
+}
+
+#[test]
 fn small_inputs_do_not_renew_an_ended_saturation() {
     let mut network = Network::new(1);
     network.start_transfers(1);
