@@ -166,3 +166,8 @@ The next questions need no separate machines: what a coded input waits for at a 
 
 One host cannot run 100 parties with 30 full jobs, and the simulator has no sockets, TLS or kernel. So what do the two cores of one party do, and which messages does it get,
 while 30 jobs are prepared and their inputs arrive? That needs the 101 machines once, for four minutes, on the unchanged code, with `perf` on one of them.
+
+## Question for separate machines: the slow bank after its downlink is limited
+
+On one host the slow bank's uplink [is now full from its first second](slow-downlink.md). Separate machines have another queue, packets of 60,000 bytes and cores of their own, and gave the worse waits.
+Does the gain hold there, over five schedules in turn, and what delays the last job? That needs the 12 machines, for about a quarter of an hour.
