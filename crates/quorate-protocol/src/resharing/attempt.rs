@@ -17,7 +17,8 @@ use quorate_types::time::Timestamp;
 
 use super::algebra::{Verdict, open_checks};
 use super::download::{Download, ResharedVector};
-use super::message::{Announcement, Item, Offer, Request, Selection};
+use super::message::{Announcement, Item, Offer, Piece, Request, Selection};
+use crate::context::Context;
 
 /// The last announcement of each peer about one item, with its time.
 pub(super) type PeerAnnouncements = BTreeMap<PartyId, (Timestamp, Announcement)>;
@@ -49,6 +50,8 @@ pub(super) struct Attempt {
     pub is_supported: bool,
     item: Item,
     offers: BTreeMap<PartyId, Offer>,
+    /// The pieces that have come with those offers. They outlast the rounds, so that no timeout discards progress.
+    pushed_pieces: BTreeMap<PartyId, Piece>,
     deniers: PartySet,
     round: u32,
     selection: Option<Selection>,
@@ -70,6 +73,7 @@ impl Attempt {
             is_supported: false,
             item,
             offers: BTreeMap::new(),
+            pushed_pieces: BTreeMap::new(),
             deniers: PartySet::default(),
             round: 0,
             selection: None,
@@ -83,7 +87,9 @@ impl Attempt {
 
     /// Applies the offer or the denial of `dealer`, and returns the number of dealers that deny the item.
     pub(super) fn record_offer(&mut self, dealer: PartyId, offer: Option<Offer>) -> usize {
-        self.offers.remove(&dealer);
+        if self.offers.remove(&dealer) != offer {
+            self.pushed_pieces.remove(&dealer);
+        }
         self.deniers = self.deniers.without_party(dealer);
         match offer {
             None => _ = self.deniers.insert(dealer),
@@ -94,6 +100,47 @@ impl Attempt {
             }
         }
         self.deniers.len()
+    }
+
+    /// Applies a `piece` of `dealer`. If it completes a requested chunk, returns how long that has taken.
+    pub(super) fn add_piece(
+        &mut self,
+        context: &mut Context,
+        dealer: PartyId,
+        mut piece: Piece,
+    ) -> Option<Duration> {
+        if let Some(offer) = piece
+            .offer
+            .take()
+            .filter(|offer| offer.sharing.is_pushed(self.item))
+        {
+            self.record_offer(dealer, Some(*offer));
+            self.pushed_pieces.insert(dealer, piece.clone());
+        }
+        (self.download.as_mut()?).add_piece(context, (dealer, piece), self.urgency.to_priority())
+    }
+
+    /// Gives a new download the pieces that have preceded it.
+    pub(super) fn apply_pushed_pieces(&mut self, context: &mut Context) {
+        if let Some(download) = &mut self.download
+            && !self.pushed_pieces.is_empty()
+            && download.open_first_chunk()
+        {
+            for (&dealer, piece) in &self.pushed_pieces {
+                download.add_piece(context, (dealer, piece.clone()), self.urgency.to_priority());
+            }
+        }
+    }
+
+    /// Returns the dealers whose pieces this party has, unless the selection names other dealings of them.
+    pub(super) fn list_served_dealers(&self) -> PartySet {
+        let offering_dealers = PartySet::from_iter(self.offers.keys().copied());
+        match self.selection {
+            Some(selection) if (selection.dealers - offering_dealers).is_empty() => {
+                PartySet::default()
+            }
+            _ => self.pushed_pieces.keys().copied().collect(),
+        }
     }
 
     /// Returns the download of the current selection, once the party has its offers.
@@ -153,7 +200,10 @@ impl Attempt {
                 Some(download) if download.id == selection.id => {
                     (self.download, self.waiting_since) = (Some(download), None)
                 }
-                _ if !(selection.dealers - view.responsive_dealers).is_empty()
+                _ if !(selection.dealers
+                    - view.responsive_dealers
+                    - self.list_served_dealers())
+                .is_empty()
                     || self.can_replace_overdue_dealer(view, selection.dealers)
                     || self.has_waited(view.now, view.timeout + *HOLDER_QUERY_INTERVALS.end()) =>
                 {
@@ -200,11 +250,11 @@ impl Attempt {
         Some(Selection { round, id, dealers })
     }
 
-    /// Abandons the selection. The next one needs new offers, because a dealer may have stopped or restarted.
+    /// Abandons the selection. The next one needs a piece or a new offer of each dealer, because that may have stopped.
     pub(super) fn start_round(&mut self) {
         self.round = self.round.saturating_add(1);
         (self.selection, self.waiting_since, self.is_supported) = (None, None, false);
-        self.offers.clear();
+        (self.offers).retain(|dealer, _| self.pushed_pieces.contains_key(dealer));
         (self.first_query_at, self.next_query_at) = (None, Timestamp::default());
     }
 
@@ -237,7 +287,7 @@ impl Attempt {
             Verdict::WrongDealers(dealers) => dealers,
         };
         tracing::warn!(item = ?self.item, dealers = ?selection.dealers, ?wrong_dealers, "a resharing has failed its parity checks");
-        self.download = None;
+        (self.download, self.pushed_pieces) = Default::default();
         self.start_round();
         Some(Err(wrong_dealers))
     }

@@ -98,6 +98,9 @@ impl Dealing {
             item: self.item,
             dealing: self.offer.dealing,
             chunk_index,
+            offer: sharing
+                .is_pushed(self.item)
+                .then(|| self.offer.clone().into()),
             data: Bytes::from_owner(data),
         })
     }
@@ -116,6 +119,8 @@ struct RequestedItem {
     /// A verified share expires even while it is requested, because the party may replace it.
     expires_at: Timestamp,
     offer_receivers: PartySet,
+    /// Those that have got their pieces in place of an offer. A repeated query may have crossed that piece.
+    served_receivers: PartySet,
     /// The requested pieces, by receiver and chunk index.
     pieces: BTreeSet<(PartyId, usize)>,
 }
@@ -151,6 +156,7 @@ impl Dealer {
                 state: State::Needed,
                 expires_at: now,
                 offer_receivers: PartySet::default(),
+                served_receivers: PartySet::default(),
                 pieces: BTreeSet::new(),
             });
             requested.urgency = requested.urgency.min(urgency);
@@ -240,8 +246,15 @@ impl Dealer {
             };
             if let State::Verified(Some(dealing)) = &requested.state {
                 for receiver in std::mem::take(&mut requested.offer_receivers).iter() {
-                    let offers = self.unsent_offers.entry(receiver).or_default();
-                    offers.push((item, Some(dealing.offer.clone())));
+                    if dealing.offer.sharing.is_pushed(item)
+                        && !requested.served_receivers.contains(receiver)
+                    {
+                        requested.served_receivers.insert(receiver);
+                        requested.pieces.insert((receiver, 0));
+                    } else {
+                        let offers = self.unsent_offers.entry(receiver).or_default();
+                        offers.push((item, Some(dealing.offer.clone())));
+                    }
                 }
                 for (receiver, index) in std::mem::take(&mut requested.pieces) {
                     let batch = batches.entry((receiver, urgency)).or_default();

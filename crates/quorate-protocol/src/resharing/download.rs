@@ -58,6 +58,7 @@ pub(super) struct Download {
     item: Item,
     dealers: PartySet,
     offers: BTreeMap<PartyId, Offer>,
+    has_started: bool,
     next_chunk_index: usize,
     open_chunks: BTreeMap<usize, OpenChunk>,
     /// `None` once they have been taken.
@@ -90,6 +91,7 @@ impl Download {
             item,
             dealers,
             offers,
+            has_started: false,
             next_chunk_index: 0,
             open_chunks: BTreeMap::new(),
             combined_chunks: Some(BTreeMap::new()),
@@ -110,10 +112,20 @@ impl Download {
         let index = (self.open_chunks.iter())
             .find_map(|(&index, chunk)| chunk.requested_at.is_none().then_some(index))
             .or(Some(self.next_chunk_index).filter(|&index| index < self.sharing.count_chunks()))?;
-        self.next_chunk_index = self.next_chunk_index.max(index + 1);
+        (self.has_started, self.next_chunk_index) = (true, self.next_chunk_index.max(index + 1));
         let chunk = self.open_chunks.entry(index).or_default();
         chunk.requested_at = Some(now);
         Some((index, self.dealers - chunk.pieces.keys().copied().collect()))
+    }
+
+    /// Opens the first chunk without a request, unless that has been opened before.
+    pub(super) fn open_first_chunk(&mut self) -> bool {
+        let is_first_call = !std::mem::replace(&mut self.has_started, true);
+        if is_first_call {
+            self.open_chunks.insert(0, OpenChunk::default());
+            self.next_chunk_index = 1;
+        }
+        is_first_call
     }
 
     /// Returns the dealers whose pieces were requested more than `timeout` ago, and ends those requests.

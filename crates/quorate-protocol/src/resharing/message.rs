@@ -54,6 +54,12 @@ impl OldSharing {
         self.size_bytes.div_ceil(self.get_chunk_bytes())
     }
 
+    /// Returns whether every dealer of `item` sends its piece in place of its first offer. That saves two hops of a job,
+    /// and no selection then waits for a dealer, for at most twice the bytes of one chunk.
+    pub(super) fn is_pushed(&self, item: Item) -> bool {
+        matches!(item, Item::Sum(_)) && self.count_chunks() == 1
+    }
+
     pub(super) fn get_chunk_range(&self, index: usize) -> Range<usize> {
         let chunk_bytes = self.get_chunk_bytes();
         index * chunk_bytes..self.size_bytes.min((index + 1) * chunk_bytes)
@@ -76,6 +82,8 @@ pub struct Piece {
     pub(super) item: Item,
     pub(super) dealing: Digest,
     pub(super) chunk_index: usize,
+    /// Set if the piece replaces its offer; see [`OldSharing::is_pushed`].
+    pub(super) offer: Option<Box<Offer>>,
     /// The field elements.
     pub data: Bytes,
 }

@@ -123,10 +123,7 @@ impl Resharing {
             DealerAnswer::Pieces(pieces) => {
                 for piece in pieces {
                     if let Some(attempt) = self.attempts.get_mut(&piece.item)
-                        && let Some(download) = &mut attempt.download
-                        && let priority = attempt.urgency.to_priority()
-                        && let Some(duration) =
-                            download.add_piece(context, (dealer, piece), priority)
+                        && let Some(duration) = attempt.add_piece(context, dealer, piece)
                         && 4 * duration < self.backoff.get_delay(SLOW_DEALER_TIMEOUTS)
                         && context.now >= self.backoff_changes_at
                     {
@@ -200,6 +197,7 @@ impl Resharing {
             }
             suspects = suspects | attempt.take_silent_dealers(&view).unwrap_or_default();
             attempt.update_selection(&view, peers);
+            attempt.apply_pushed_pieces(context);
             announcements.extend(
                 attempt
                     .poll_announcement(view.now)
@@ -215,7 +213,10 @@ impl Resharing {
             if !responsive_dealers.is_empty()
                 && let Some(request) = attempt.poll_query(view.now)
             {
-                queries.add_request(responsive_dealers, (item, attempt.urgency, request));
+                queries.add_request(
+                    responsive_dealers - attempt.list_served_dealers(),
+                    (item, attempt.urgency, request),
+                );
             }
         }
         if has_timed_out {
