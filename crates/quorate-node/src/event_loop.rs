@@ -24,6 +24,10 @@ use crate::usage::UsageMeter;
 
 /// The event loop yields to the connections on its thread after running for this long.
 const MAX_BATCH_DURATION: Duration = Duration::from_millis(2);
+/// The timers of every job inspect every peer. Ticks are skipped while they take more than one part in this many of the
+/// time, for at most [`MAX_TICK_PAUSE_PER_PARTY`] times the number of parties.
+const TICK_TIME_DIVISOR: u32 = 12;
+const MAX_TICK_PAUSE_PER_PARTY: Duration = Duration::from_micros(700);
 const LINK_MEASUREMENT_INTERVAL: Duration = Duration::from_millis(500);
 /// A removed party serves the chain for this long, so that the clients whose connections it has closed can follow.
 const REMOVAL_EXIT_DELAY: Duration = Duration::from_secs(3);
@@ -49,10 +53,14 @@ impl EventLoop {
         self.advance_upgrade()?;
         let mut ticker = create_ticker(TICK_INTERVAL);
         let (mut next_measurement_at, mut member_at) = (Instant::now(), Instant::now());
+        let mut ticks_resume_at = Instant::now();
         loop {
             tokio::select! {
                 biased;
                 _ = ticker.tick() => {
+                    if Instant::now() < ticks_resume_at {
+                        continue;
+                    }
                     // The timers must not count a peer as silent whose message is in the queue.
                     self.handle_queued_events().await?;
                     if Instant::now() >= next_measurement_at {
@@ -68,7 +76,9 @@ impl EventLoop {
                         }
                         self.advance_upgrade()?;
                     }
+                    let started_at = Instant::now();
                     self.handle_tick();
+                    ticks_resume_at = started_at + self.compute_tick_pause(started_at.elapsed());
                 }
                 Some(event) = self.receiver.recv() => {
                     self.handle_event(event)?;
@@ -76,6 +86,13 @@ impl EventLoop {
                 }
             }
         }
+    }
+
+    /// Returns the least time between the start of a tick that took `duration` and that of the next one.
+    fn compute_tick_pause(&self, duration: Duration) -> Duration {
+        let parameters = self.host.get_chain().get_roster().get_parameters();
+        let max_pause = MAX_TICK_PAUSE_PER_PARTY * parameters.party_count as u32;
+        (duration * TICK_TIME_DIVISOR).min(max_pause)
     }
 
     fn advance_upgrade(&mut self) -> ControlFlow<Option<Command>> {

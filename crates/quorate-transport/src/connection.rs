@@ -17,11 +17,11 @@ use crate::channel::{Channel, TrafficCounters, WriterHandle};
 use crate::connector::Stream;
 use crate::datagrams::DatagramPath;
 use crate::error::ConnectionError;
-use crate::frame::{Header, Keepalive, ProcessId};
+use crate::frame::{HEADER_BYTES, Header, Keepalive, ProcessId};
 use crate::inbound::{InboundBudget, InboundFrame};
 use crate::reassembly::{Reassembler, Received};
 use crate::tcp_statistics::read_statistics;
-use crate::ticker::{EPOCH, create_ticker};
+use crate::ticker::{EPOCH, create_ticker, find_period_start};
 
 pub(crate) const KEEPALIVE_INTERVAL: Duration = Duration::from_millis(800);
 
@@ -41,6 +41,16 @@ const BATCH_LIMIT_LIFETIME: Duration = Duration::from_secs(1);
 
 /// With its TLS overhead, the largest batch fits one 64 KiB segment of the kernel's TCP offload.
 pub(crate) const MAX_BATCH_BYTES: usize = 65_000;
+
+/// A write costs both ends far more than a small message does. Above [`MAX_UNCOALESCED_PARTY_COUNT`], each further
+/// party adds this much to [`Connection::write_period`], which bounds the rate of a party's writes.
+const WRITE_PERIOD_PER_PARTY: Duration = Duration::from_micros(500);
+const MAX_UNCOALESCED_PARTY_COUNT: usize = 16;
+
+/// Returns the [`Connection::write_period`] between two of `party_count` parties.
+pub(crate) fn compute_write_period(party_count: usize) -> Duration {
+    WRITE_PERIOD_PER_PARTY * party_count.saturating_sub(MAX_UNCOALESCED_PARTY_COUNT) as u32
+}
 
 #[derive(Default)]
 struct Liveness {
@@ -67,6 +77,8 @@ pub(crate) struct Connection<'a> {
     pub(crate) writer: &'a WriterHandle,
     pub(crate) counters: &'a TrafficCounters,
     pub(crate) budget: &'a InboundBudget,
+    /// After a write that empties the queue, the next messages wait for the end of this period, and share a write.
+    pub(crate) write_period: Duration,
 }
 
 impl Connection<'_> {
@@ -188,6 +200,7 @@ impl Connection<'_> {
     ) -> io::Result<()> {
         let (mut batch, sender) = (Vec::new(), self.datagrams.map(|path| &path.sender));
         let (mut limit_bytes, mut measured_at) = (MIN_BATCH_BYTES, Instant::now());
+        let mut paused_until = measured_at;
         loop {
             batch.clear();
             let started_at = Instant::now();
@@ -212,7 +225,13 @@ impl Connection<'_> {
                     Some(sender) => sender.wait_for_batch(&mut output, &self.writer.0).await?,
                     None => self.writer.0.notified().await,
                 }
+                if Instant::now() < paused_until {
+                    tokio::time::sleep_until(paused_until).await;
+                }
                 continue;
+            }
+            if batch.len() + HEADER_BYTES < limit_bytes {
+                paused_until = find_period_start(self.write_period) + self.write_period;
             }
             if let Some(sender) = sender {
                 let is_reserved =

@@ -12,9 +12,14 @@ pub(crate) static EPOCH: LazyLock<Instant> = LazyLock::new(Instant::now);
 /// the whole process shares. Timers whose periods divide each other therefore share their wake-ups.
 /// Missed ticks are skipped.
 pub fn create_ticker(period: Duration) -> Interval {
-    let elapsed = EPOCH.elapsed();
-    let phase = Duration::from_nanos((elapsed.as_nanos() % period.as_nanos()) as u64);
-    let mut ticker = tokio::time::interval_at(*EPOCH + (elapsed - phase), period);
+    let mut ticker = tokio::time::interval_at(find_period_start(period), period);
     ticker.set_missed_tick_behavior(MissedTickBehavior::Skip);
     ticker
+}
+
+/// Returns the latest multiple of `period` since [`EPOCH`], or the current time if `period` is zero.
+pub(crate) fn find_period_start(period: Duration) -> Instant {
+    let elapsed = EPOCH.elapsed();
+    let phase_ns = elapsed.as_nanos().checked_rem(period.as_nanos());
+    *EPOCH + (elapsed - Duration::from_nanos(phase_ns.unwrap_or(0) as u64))
 }

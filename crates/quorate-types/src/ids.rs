@@ -108,7 +108,8 @@ impl PartySet {
 
     /// Returns the set of the first `party_count` parties.
     pub fn with_all(party_count: usize) -> Self {
-        (0..party_count).map(|index| PartyId(index as u8)).collect()
+        let absent_count = (u128::BITS as usize).saturating_sub(party_count);
+        Self(u128::MAX.checked_shr(absent_count as u32).unwrap_or(0))
     }
 
     /// Returns a number whose bit i tells whether the set has party i.

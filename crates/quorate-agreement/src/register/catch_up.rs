@@ -6,7 +6,7 @@ use itertools::Itertools;
 use quorate_component::peers::timeouts::PULL_INTERVAL;
 use quorate_types::delivery::Delivery;
 use quorate_types::ids::{PartyId, PartySet};
-use quorate_types::time::Timestamp;
+use quorate_types::time::{Timestamp, scale_timeout};
 use rand::seq::IteratorRandom;
 
 use super::Registers;
@@ -30,6 +30,10 @@ pub(super) struct CatchUp {
     /// This party has every entry that each peer had at this time.
     read_times: BTreeMap<PartyId, Timestamp>,
     next_pull_at: Timestamp,
+    /// The digest of the log when a background pull was last due.
+    polled_digest: u128,
+    /// While the log grows, no background pull precedes this time.
+    next_busy_pull_at: Timestamp,
 }
 
 struct UnprovenRead {
@@ -175,7 +179,15 @@ impl Registers {
             if self.list_blocking_holders(false).is_empty() {
                 self.catch_up.record_common_read_time(context.peers);
             }
-            if let Some(peer) = context.responsive_peers.iter().choose(&mut self.entropy) {
+            // While two logs grow, their digests differ, so a pull reads all that the peer has learned since the last
+            // pull from that peer. That time grows with the number of parties.
+            let (catch_up, digest) = (&mut self.catch_up, self.log.get_digest());
+            if (std::mem::replace(&mut catch_up.polled_digest, digest) == digest
+                || context.now >= catch_up.next_busy_pull_at)
+                && let Some(peer) = context.responsive_peers.iter().choose(&mut self.entropy)
+            {
+                catch_up.next_busy_pull_at =
+                    context.now + scale_timeout(PULL_INTERVAL, context.peers.len() + 1);
                 self.send_pull_request(context, peer);
             }
         }

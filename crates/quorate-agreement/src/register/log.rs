@@ -87,19 +87,22 @@ impl DecisionLog {
 
     /// Returns the decision, the tombstone or the archive entry that ends voting on `key`.
     pub(super) fn find_outcome(&self, key: &RegisterKey) -> Option<Entry> {
+        let find_entry = |subject| {
+            let value = self.get_entry(&subject)?.1.clone();
+            Some(Entry { subject, value })
+        };
+        if let Some(decision) = find_entry(Subject::Register(key.clone())) {
+            return Some(decision);
+        }
         let parent = key.get_parent_group();
         let subjects = [
-            Some(Subject::Register(key.clone())),
             Some(Subject::Group(key.group.clone())),
             parent.clone().map(Subject::Group),
             Some(Subject::Archive(
                 parent.unwrap_or_else(|| key.group.clone()),
             )),
         ];
-        subjects.into_iter().flatten().find_map(|subject| {
-            let value = self.get_entry(&subject)?.1.clone();
-            Some(Entry { subject, value })
-        })
+        subjects.into_iter().flatten().find_map(find_entry)
     }
 
     /// Iterates over the decisions from `first` on, in key order.

@@ -16,7 +16,7 @@ use bytes::Bytes;
 use itertools::Itertools;
 use quorate_component::peers::timeouts::PULL_INTERVAL;
 use quorate_types::ids::{Digest, PartyId, PartySet};
-use quorate_types::time::Timestamp;
+use quorate_types::time::{TICK_INTERVAL, Timestamp, scale_timeout};
 use rand::seq::IteratorRandom;
 
 use super::context::Context;
@@ -102,6 +102,8 @@ pub(super) struct UnprovenValues {
     unreviewed_groups: BTreeSet<Bytes>,
     is_full_review_due: bool,
     next_review_at: Timestamp,
+    /// The end of the pause after all of `unreviewed_groups` were last reviewed.
+    paused_until: Timestamp,
     has_new_decisions: bool,
     has_released_any: bool,
 }
@@ -377,6 +379,7 @@ impl Registers {
         }
         let values = (self.unproven.iter_statements(key))
             .filter_map(|(_, statement)| statement.get_value())
+            .dedup()
             .unique()
             .filter(|value| self.is_proven(key, value, PartySet::default()));
         for value in Vec::from_iter(values.cloned()) {
@@ -408,7 +411,8 @@ impl Registers {
         }
     }
 
-    /// Admits the proven values in the groups that need a review, until one of them needs the owner.
+    /// Admits the proven values in the groups that need a review, until one of them needs the owner. A review reads
+    /// all statements of a group, and each message adds some, so a large cluster pauses between two.
     pub(super) fn advance_review(&mut self, context: &mut Context) {
         let unproven = &mut self.unproven;
         if unproven.unreviewed_groups.is_empty() && std::mem::take(&mut unproven.is_full_review_due)
@@ -417,8 +421,13 @@ impl Registers {
             unproven.unreviewed_groups = groups.dedup().cloned().collect();
         }
         while self.events.is_empty()
+            && context.now >= self.unproven.paused_until
             && let Some(group) = self.unproven.unreviewed_groups.pop_first()
         {
+            if self.unproven.unreviewed_groups.is_empty() {
+                let pause = scale_timeout(TICK_INTERVAL, context.peers.len() + 1) - TICK_INTERVAL;
+                self.unproven.paused_until = context.now + pause;
+            }
             let (damaged_parties, mut needs_owner) =
                 (self.list_lost_witnesses(context.party), false);
             for (key, value) in self.list_deferred_values(&group) {
@@ -438,8 +447,10 @@ impl Registers {
         let [keys, _] = RegisterKey::list_group_ranges(group);
         (self.unproven.statements)
             .range((keys.start, PartyId(0))..(keys.end, PartyId(0)))
-            .filter_map(|((key, _), statement)| Some((key.clone(), statement.get_value()?.clone())))
+            .filter_map(|((key, _), statement)| Some((key, statement.get_value()?)))
+            .dedup()
             .unique()
+            .map(|(key, value)| (key.clone(), value.clone()))
             .collect()
     }
 

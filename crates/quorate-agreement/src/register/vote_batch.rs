@@ -146,15 +146,18 @@ impl Registers {
         }
     }
 
-    /// Returns the nearest peer that has voted for the unknown value with `digest`, once a quorum has.
+    /// Returns the nearest peer that has voted for the unknown value with `digest`, once a quorum has. A large
+    /// cluster repeats the query only after several further votes.
     fn select_value_holder(
         &self,
         context: &Context,
         key: &RegisterKey,
         digest: Digest,
     ) -> Option<PartyId> {
-        let votes = self.open_registers.get(key)?.unresolved_votes.iter();
-        let voters = votes.filter(|(_, vote)| vote.get_digest() == Some(digest));
+        let votes = &self.open_registers.get(key)?.unresolved_votes;
+        let spare_count = votes.len().checked_sub(self.quorums.vote_count)?;
+        (spare_count.is_multiple_of(context.peers.len().div_ceil(16))).then_some(())?;
+        let voters = (votes.iter()).filter(|(_, vote)| vote.get_digest() == Some(digest));
         let voters = PartySet::from_iter(voters.map(|(peer, _)| *peer));
         let get_distance = |peer: &PartyId| {
             let time = context.peer_view.round_trip_times.get(peer.to_index());

@@ -4,5 +4,5 @@ mod replacement;
 mod slow_dealers;
 mod stopwatch;
 
-pub(crate) use self::replacement::ReplacementTimer;
+pub(crate) use self::replacement::{ReplacementTimer, has_too_many_excluded};
 pub(crate) use self::slow_dealers::{SlowDealerBackoff, SlowDealerTimer};

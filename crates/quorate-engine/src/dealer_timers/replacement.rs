@@ -5,6 +5,7 @@
 
 use std::time::Duration;
 
+use quorate_math::SharingParameters;
 use quorate_types::time::{Timestamp, scale_timeout};
 
 use super::stopwatch::Stopwatch;
@@ -14,6 +15,23 @@ const REPLACEMENT_DELAY: Duration = Duration::from_secs(1);
 /// The delay doubles with each later attempt, so that a rolling restart causes few replacements.
 const LAST_UNDELAYED_ATTEMPT: u32 = 3;
 const MAX_DOUBLING_COUNT: u32 = 12;
+
+/// A cluster above this size tolerates one excluded party per [`PARTIES_PER_TOLERATED_PARTY`] further ones.
+const MAX_INTOLERANT_PARTY_COUNT: usize = 16;
+const PARTIES_PER_TOLERATED_PARTY: usize = 6;
+
+/// Returns whether `excluded_count` of `responsive_count` parties justify a replacement. In a large cluster some party
+/// is nearly always behind, so a few do only if the others exceed a quorum by less than their limit.
+pub(crate) fn has_too_many_excluded(
+    parameters: SharingParameters,
+    excluded_count: usize,
+    responsive_count: usize,
+) -> bool {
+    let max_count = (parameters.party_count).saturating_sub(MAX_INTOLERANT_PARTY_COUNT)
+        / PARTIES_PER_TOLERATED_PARTY;
+    let spare_count = responsive_count.saturating_sub(parameters.get_quorum_size() + max_count);
+    excluded_count > max_count.min(spare_count)
+}
 
 /// Runs while a responsive party cannot obtain the randomness of one job. It pauses during a freeze of this party.
 #[derive(Default)]
@@ -41,6 +59,26 @@ impl ReplacementTimer {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn only_a_large_cluster_with_spare_parties_tolerates_excluded_ones() {
+        for (party_count, responsive_count, expected) in [
+            (16, 16, 1),
+            (31, 30, 3),
+            (100, 99, 15),
+            (100, 85, 5),
+            (100, 67, 1),
+        ] {
+            let parameters = SharingParameters::with_default_threshold(party_count).unwrap();
+            let min_count =
+                (0..).find(|&count| has_too_many_excluded(parameters, count, responsive_count));
+            assert_eq!(
+                min_count,
+                Some(expected),
+                "{responsive_count} of {party_count}"
+            );
+        }
+    }
 
     /// Polls once per second.
     fn poll_states<const N: usize>(attempt: u32, states: [bool; N]) -> [bool; N] {

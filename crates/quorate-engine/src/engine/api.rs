@@ -96,6 +96,8 @@ pub struct OpenJob {
     pub opening_time: Timestamp,
     /// When the job becomes due at the latest.
     pub deadline: Timestamp,
+    /// Orders the open jobs.
+    pub rank_time: Timestamp,
     /// What is computed.
     pub program: LazyProgram,
     /// The banks that are expected to submit.

@@ -259,6 +259,15 @@ impl Engine {
     ) {
         let mut answered_plans = Vec::new();
         for (plan, progress) in jobs {
+            // Every peer repeats the report of every job, and a repetition starts no work.
+            if let Some(Job { state, .. }) = self.scheduler.get_job_mut(plan)
+                && state.is_running()
+                && state.reports.get_progress(sender) == Some(progress)
+                && state.reports.read_attempt(Some(progress)) <= state.attempt
+            {
+                state.reports.record_progress(context.now, sender, progress);
+                continue;
+            }
             if self.scheduler.get_job(plan).is_none() {
                 let jobs = vec![(plan, progress)];
                 let message = Message::Progress {

@@ -215,6 +215,7 @@ impl Engine {
     ) {
         if let Some(pool) = self.find_pool(job) {
             pool.lane_count = preparations.predict_lane_count(job, program);
+            pool.is_packing = preparations.is_packing(job);
         }
     }
 

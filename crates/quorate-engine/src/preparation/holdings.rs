@@ -78,21 +78,26 @@ impl Message {
                 .get_own_sink()
                 .send_message(receivers, self, Delivery::Control);
         }
-        for receiver in receivers.iter() {
-            context
-                .outbox
-                .get_own_sink()
-                .send_control(receiver, self.restrict_blobs(receiver));
+        for (receiver, message) in self.split_blobs(receivers) {
+            (context.outbox.get_own_sink()).send_control(receiver, message);
         }
     }
 
-    /// Returns a copy that names only the blobs of `receiver`.
-    fn restrict_blobs(&self, receiver: PartyId) -> Self {
-        let mut message = self.clone();
-        for holding in message.holdings.iter_mut().flat_map(|(_, holding)| holding) {
-            holding.blobs = Vec::from_iter(holding.blobs.get(receiver.to_index()).copied());
-        }
-        message
+    /// Returns for each of `receivers` a copy that names only its blobs.
+    fn split_blobs(mut self, receivers: PartySet) -> impl Iterator<Item = (PartyId, Self)> {
+        let take_blobs = |holding: &mut Holding| std::mem::take(&mut holding.blobs);
+        let all_blobs = Vec::from_iter(self.iter_holdings_mut().map(take_blobs));
+        receivers.iter().map(move |receiver| {
+            let mut message = self.clone();
+            for (holding, blobs) in message.iter_holdings_mut().zip(&all_blobs) {
+                holding.blobs.extend(blobs.get(receiver.to_index()));
+            }
+            (receiver, message)
+        })
+    }
+
+    fn iter_holdings_mut(&mut self) -> impl Iterator<Item = &mut Holding> {
+        self.holdings.iter_mut().flat_map(|(_, holding)| holding)
     }
 }
 
@@ -101,6 +106,8 @@ pub(super) struct Holdings {
     party: PartyId,
     /// `None` for a party that has announced nothing yet.
     parties: Vec<Option<BTreeMap<Digest, Holding>>>,
+    /// An index of `parties`: the holders of each bundle, by generation and fingerprint.
+    holders: BTreeMap<Digest, BTreeMap<u64, PartySet>>,
     /// By party, the prefixes of its complete generations.
     completions: Vec<BTreeSet<u64>>,
     unsent_completions: BTreeMap<u64, bool>,
@@ -113,6 +120,7 @@ impl Holdings {
         Self {
             party,
             parties: vec![None; party_count],
+            holders: BTreeMap::new(),
             repeated_at: Timestamp::default(),
             completions: vec![BTreeSet::new(); party_count],
             unsent_completions: BTreeMap::new(),
@@ -123,8 +131,9 @@ impl Holdings {
     pub(crate) fn handle_message(&mut self, sender: PartyId, message: Message) {
         let known = self.parties[sender.to_index()].get_or_insert_default();
         let completions = &mut self.completions[sender.to_index()];
+        let mut changes = BTreeMap::new();
         if message.scope != Scope::Changes {
-            known.clear();
+            changes.extend(known.keys().map(|&generation| (generation, None)));
         }
         if message.scope == Scope::Everything {
             completions.clear();
@@ -135,11 +144,33 @@ impl Holdings {
                 false => completions.remove(&prefix),
             };
         }
-        for (generation, holding) in message.holdings {
-            known.remove(&generation);
-            if let Some(holding) = holding.filter(|_| known.len() < MAX_GENERATION_COUNT) {
-                known.insert(generation, holding);
-            }
+        changes.extend(message.holdings);
+        for (generation, holding) in changes {
+            self.set_holding(sender, generation, holding);
+        }
+    }
+
+    fn set_holding(&mut self, party: PartyId, generation: Digest, holding: Option<Holding>) {
+        let known = self.parties[party.to_index()].get_or_insert_default();
+        let previous = known.remove(&generation).unwrap_or_default().fingerprints;
+        let has_capacity = party == self.party || known.len() < MAX_GENERATION_COUNT;
+        let current = match holding.filter(|_| has_capacity) {
+            Some(holding) => &known.entry(generation).or_insert(holding).fingerprints[..],
+            None => &[],
+        };
+        if previous == current {
+            return;
+        }
+        let holders = self.holders.entry(generation).or_default();
+        for parties in holders.values_mut() {
+            *parties = parties.without_party(party);
+        }
+        for &fingerprint in current {
+            holders.entry(fingerprint).or_default().insert(party);
+        }
+        holders.retain(|_, parties| !parties.is_empty());
+        if holders.is_empty() {
+            self.holders.remove(&generation);
         }
     }
 
@@ -166,12 +197,15 @@ impl Holdings {
         is_dealing: bool,
     ) -> Option<Message> {
         let own = self.parties[self.party.to_index()].get_or_insert_default();
-        let mut previous = std::mem::replace(own, holdings);
-        let mut changes: Vec<_> = (own.iter())
-            .filter(|(generation, holding)| previous.remove(generation).as_ref() != Some(holding))
+        let mut changes: Vec<_> = (holdings.iter())
+            .filter(|(generation, holding)| own.get(generation) != Some(holding))
             .map(|(generation, holding)| (*generation, Some(holding.clone())))
             .collect();
-        changes.extend(previous.into_keys().map(|generation| (generation, None)));
+        let left_generations = own.keys().filter(|id| !holdings.contains_key(id));
+        changes.extend(left_generations.map(|&generation| (generation, None)));
+        for (generation, holding) in &changes {
+            self.set_holding(self.party, *generation, holding.clone());
+        }
         let completions = Vec::from_iter(std::mem::take(&mut self.unsent_completions));
         let has_elapsed =
             |time, interval| now - time >= scale_timeout(interval, self.parties.len());
@@ -253,10 +287,9 @@ impl Holdings {
         generation: Digest,
         offer: &Offer,
     ) -> PartySet {
-        let fingerprint = offer.get_fingerprint();
-        self.find_parties(parties, generation, |holding| {
-            holding.fingerprints.contains(&fingerprint)
-        })
+        let bundles = self.holders.get(&generation);
+        let holders = bundles.and_then(|bundles| bundles.get(&offer.get_fingerprint()));
+        parties & holders.copied().unwrap_or_default()
     }
 
     /// Returns those of `parties` that wait for slow dealers of `generation`.
@@ -296,7 +329,9 @@ mod tests {
         let message =
             Holdings::new(PartyId(0), 100).set_own(START, [(GENERATIONS[0], holding)].into(), true);
         let mut receiver = Holdings::new(PartyId(7), 100);
-        receiver.handle_message(PartyId(0), message.unwrap().restrict_blobs(PartyId(7)));
+        for (_, copy) in (message.unwrap()).split_blobs(PartySet::from_iter([PartyId(7)])) {
+            receiver.handle_message(PartyId(0), copy);
+        }
         let holding = receiver.get_holding(PartyId(0), GENERATIONS[0]).unwrap();
         assert_eq!(holding.blobs, [blobs[7]]);
     }

@@ -47,7 +47,7 @@ use self::idle_jobs::{IdleJob, SpooledJobs};
 use self::packed_stage::PackedCodec;
 pub use self::packed_stage::PackedProgress;
 use self::packing_policy::FallbackTimer;
-use crate::dealer_timers::{ReplacementTimer, SlowDealerBackoff};
+use crate::dealer_timers::{ReplacementTimer, SlowDealerBackoff, has_too_many_excluded};
 use crate::job_order::Priority;
 use crate::preparation::context::Context;
 use crate::spool::{Spool, build_preparation_key};
@@ -88,6 +88,8 @@ struct JobState {
     first_seen_at: Option<Timestamp>,
     /// See [`Preparations::predict_lane_count`].
     lane_count: Option<usize>,
+    /// See [`Preparations::is_packing`].
+    is_packing: bool,
 }
 
 /// The preparations of one party.
@@ -305,6 +307,8 @@ impl Preparations {
             is_overdue || self.is_lost(pass.context, claim, leavers, counts_slow_parties)
         };
         job.lane_count = demand.claim.map(|claim| claim.generation.lane_count);
+        job.is_packing =
+            usable.is_some_and(|(claim, _)| self.needs_packed_quorum(pass.context, claim));
 
         let usable = usable.filter(|&(claim, id)| {
             let is_reusable = claim.attempt >= demand.state.first_reusable_attempt
@@ -313,7 +317,7 @@ impl Preparations {
         });
         let is_incomplete = has_private_blobs
             && !demand.position.priority.is_due()
-            && usable.is_some_and(|(claim, _)| self.has_excluded_party(pass.context, claim));
+            && usable.is_some_and(|(claim, _)| self.has_excluded_parties(pass.context, claim));
         let is_replaced = job.replacement_timer.poll_expiry(
             (pass.context.now, pass.context.peer_view.resumed_at),
             is_incomplete,
@@ -542,12 +546,14 @@ impl Preparations {
         responsive.len() >= quorum_size && (users - leavers).len() < user_count
     }
 
-    /// Returns whether a quorum responds, and one of its parties waits in vain for a bundle of `claim`.
-    fn has_excluded_party(&self, context: &Context, claim: &Claim) -> bool {
+    /// Returns whether a quorum responds, and too many of its parties wait in vain for a bundle of `claim`.
+    fn has_excluded_parties(&self, context: &Context, claim: &Claim) -> bool {
         let responsive = context.get_responsive_parties();
         let members = (self.holdings).find_members(responsive, claim.generation.compute_digest());
-        responsive.len() >= self.roster.get_parameters().get_quorum_size()
-            && !(members - self.find_users(context, claim)).is_empty()
+        let parameters = self.roster.get_parameters();
+        let excluded_count = (members - self.find_users(context, claim)).len();
+        responsive.len() >= parameters.get_quorum_size()
+            && has_too_many_excluded(parameters, excluded_count, responsive.len())
     }
 
     /// Returns the responsive parties that have the bundles of `claim`, or can get them.

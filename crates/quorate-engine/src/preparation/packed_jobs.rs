@@ -19,6 +19,11 @@ impl Preparations {
         known.or(self.find_packed_parameters(program).is_none().then_some(1))
     }
 
+    /// Returns whether the claimed preparation of the job with the digest `job` still needs a packed quorum.
+    pub fn is_packing(&self, job: JobDigest) -> bool {
+        self.jobs.get(&job).is_some_and(|job| job.is_packing)
+    }
+
     /// Returns about the memory that the preparation of `demand` takes from now on.
     pub fn estimate_size_bytes(&self, demand: &Demand) -> usize {
         let program = &demand.program;

@@ -14,6 +14,7 @@ use quorate_types::continuity::ContinuityValue;
 use quorate_types::ids::{JobDigest, PartySet};
 
 use super::Resources;
+use super::preparation_queue::get_ranked_deadline;
 use crate::context::Context;
 use crate::directory::{Directory, Job, JobRegister, JobRegisters};
 
@@ -68,6 +69,7 @@ impl Randomness {
                     job: job.digest,
                     opening_time: job.instance.get_opening_time(),
                     deadline: job.instance.get_deadline() + job.get_rank_offset(),
+                    rank_time: get_ranked_deadline(job),
                     program_context: ProgramContext {
                         summed_banks: (banks.clone().skip(1))
                             .filter(|_| job.has_summed_inputs())

@@ -99,6 +99,7 @@ impl Dialer {
             writer: &channel.attach_writer(),
             counters: &state.counters,
             budget: &state.budget,
+            write_period: std::time::Duration::ZERO,
         };
         if Some(party) == state.own_party {
             state.gateways.record_own_connection();

@@ -138,6 +138,7 @@ impl Clients {
             writer: &channel.attach_writer(),
             counters: &self.counters,
             budget: &self.budget,
+            write_period: std::time::Duration::ZERO,
         };
         let handle_frame = |frame| (state.handle_event)(PartyEvent::Request { client, frame });
         let revocation = (state.connector.identity).wait_until_revoked(stream.get_ref().1, member);

@@ -19,7 +19,7 @@ use super::fence::DialOutcome;
 use super::greeting::{read_process, send_last_frame, send_pending_frames, write_process};
 use super::{PartyEvent, PartyState, PeerStatus};
 use crate::channel::{Channel, Traffic, TrafficCounters, WriterHandle};
-use crate::connection::Connection;
+use crate::connection::{Connection, compute_write_period};
 use crate::connector::{HANDSHAKE_TIMEOUT, RedialBackoff, Stream};
 use crate::datagrams::{DatagramPath, LinkState};
 use crate::error::ConnectionError;
@@ -27,6 +27,9 @@ use crate::frame::{Header, ProcessId};
 use crate::tls::{ConnectionKind, Lane};
 
 pub(super) const MAX_REDIAL_DELAY: Duration = Duration::from_secs(2);
+/// A larger cluster is limited by CPU time. A busy host causes retransmissions like a lossy link, and datagrams
+/// would add to its load (`journal/many-jobs-at-a-hundred.md`).
+const MAX_DATAGRAM_PARTY_COUNT: usize = 32;
 
 /// The connection that a lane sends on.
 struct ActiveConnection {
@@ -210,7 +213,9 @@ impl Peer {
         // An emulated link loses no packet.
         let socket = (stream.get_ref().0.get_real_socket())
             .and_then(|socket| socket.try_clone_to_owned().map(Arc::new).ok());
-        let datagrams = (state.connector.sockets.get_datagram_endpoint()).and_then(|endpoint| {
+        let endpoint = (state.connector.sockets.get_datagram_endpoint())
+            .filter(|_| state.peers.len() <= MAX_DATAGRAM_PARTY_COUNT);
+        let datagrams = endpoint.and_then(|endpoint| {
             DatagramPath::new(
                 endpoint,
                 &stream,
@@ -235,6 +240,7 @@ impl Peer {
             writer: &self.activate_connection(state, lane, dialer),
             counters: &self.counters,
             budget: &state.peer_budgets[lane as usize],
+            write_period: compute_write_period(state.peers.len()),
         };
         let wait_until_replaced = async {
             let admitted = match admitted {

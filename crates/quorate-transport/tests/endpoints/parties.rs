@@ -207,3 +207,26 @@ async fn endpoints_of_two_fingerprints_share_a_port_and_end_independently() {
     new_sender.send_message(1, "new", Delivery::Control);
     assert_eq!(new_receiver.receive_message().await.1, "new");
 }
+
+#[tokio::test]
+async fn small_messages_share_a_write_in_a_large_cluster() {
+    const MESSAGE_COUNT: usize = 100;
+    const WRITE_PERIOD: Duration = Duration::from_millis(42);
+    let cluster = Cluster::new(100);
+    let [mut sender, mut receiver] = [0, 1].map(|party| cluster.start_party(party));
+    sender.wait_for_change(true).await;
+    receiver.wait_for_change(true).await;
+    let (started_at, mut sent_sizes) = (std::time::Instant::now(), Vec::new());
+    for _ in 0..MESSAGE_COUNT {
+        sender.send_message(1, "vote", Delivery::Control);
+        tokio::time::sleep(Duration::from_millis(1)).await;
+        sent_sizes.push(sender.endpoint.get_traffic().sent_bytes);
+    }
+    sent_sizes.dedup();
+    // The other connection writes a keepalive in at most as many periods.
+    let max_write_count = 2 * (started_at.elapsed().div_duration_f64(WRITE_PERIOD) as usize + 2);
+    assert!(sent_sizes.len() <= max_write_count, "{sent_sizes:?}");
+    for _ in 0..MESSAGE_COUNT {
+        assert_eq!(receiver.receive_message().await.1, "vote");
+    }
+}

@@ -4,7 +4,7 @@ use bytes::Bytes;
 use quorate_types::time::Timestamp;
 
 use crate::register::log::{Entry, Subject};
-use crate::register::testing::Cluster;
+use crate::register::testing::{Cluster, HOP_MS};
 use crate::register::{RegisterIndex, RegisterKey, Registers};
 
 /// 1 Mbit/s.
@@ -90,4 +90,26 @@ fn party_is_caught_up_only_to_a_time_whose_entries_it_has() {
         assert!(!is_caught_up || has_all_entries(registers));
         is_caught_up
     });
+}
+
+#[test]
+fn growing_logs_of_a_large_cluster_are_pulled_less_often() {
+    const STEP_COUNT: usize = 120;
+    let mut cluster = Cluster::start_cluster(49, 16);
+    cluster.run_for(1000);
+    cluster.reset_counters();
+    for step in 0..STEP_COUNT {
+        cluster.call_parties(0..49, |registers| {
+            let key = RegisterKey::new(b"new", RegisterIndex::from_number(step as u32));
+            let (subject, value) = (Subject::Register(key), Bytes::from_static(b"value"));
+            registers.learn_entries([Entry { subject, value }]);
+        });
+        cluster.run_for(HOP_MS);
+    }
+    // A party starts one pull and answers one per 2 s, in place of one per 0.5 s.
+    let message_count: usize = (cluster.nodes.iter().map(|node| node.sent_message_count)).sum();
+    assert!(
+        (49 * 4..=49 * 8).contains(&message_count),
+        "{message_count}"
+    );
 }

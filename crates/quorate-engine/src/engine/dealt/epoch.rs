@@ -23,6 +23,9 @@ use crate::engine::resources::JobContext;
 use crate::engine::snapshot::CertifiedSnapshot;
 use crate::engine::task::SnapshotSource;
 
+/// The last resort has to follow the timeouts of claims and dealers, which grow with the number of parties.
+const PARTIES_PER_STALL_TIMEOUT: usize = 32;
+
 /// The decided bases of a job's epochs, and the timers of the current one.
 #[derive(Default)]
 pub(crate) struct Epochs {
@@ -213,8 +216,12 @@ impl Epochs {
             moved_at = moved_at + (now - last_tick_at.max(moved_at));
             epoch.leading_layer = Some((layer, moved_at));
         }
-        let timeout =
-            Backoff::from_failure_count(self.stall_count).get_delay(STALLED_EPOCH_TIMEOUTS);
+        let timeout = Backoff::from_failure_count(self.stall_count)
+            .get_delay(STALLED_EPOCH_TIMEOUTS)
+            * context
+                .parameters
+                .party_count
+                .div_ceil(PARTIES_PER_STALL_TIMEOUT) as u32;
         epoch.is_stalled = now - moved_at > timeout / 2;
         let is_overdue = now - moved_at > timeout;
         if is_overdue {

@@ -143,6 +143,7 @@ impl Cluster {
                         job: JOB,
                         opening_time: Timestamp::default(),
                         deadline: Timestamp::default(),
+                        rank_time: Timestamp::default(),
                         program: assignment.program.clone(),
                         program_context: assignment.program_context.clone(),
                         keys: pairwise_keys,

@@ -19,23 +19,22 @@ pub(super) struct PartHoldings(pub Vec<(PartyId, PartySet)>);
 
 impl PartHoldings {
     /// Returns `dealer_count` of the `candidates` with as many holders as possible, above all among
-    /// the parties that are not `lagging`. Too few `candidates` have no holders.
+    /// the parties that are not `lagging`. It has no holders if no quorum has that many of the `candidates`.
     pub(super) fn choose_dealers(
         &self,
         candidates: PartySet,
         dealer_count: usize,
         (lagging, quorum_size): (PartySet, usize),
     ) -> Choice {
-        if candidates.len() < dealer_count {
+        let has_enough = |(_, held): &&(_, PartySet)| (*held & candidates).len() >= dealer_count;
+        if self.0.iter().filter(has_enough).count() < quorum_size {
             return Choice::default();
         }
         let reporters: PartySet = self.0.iter().map(|&(party, _)| party).collect();
-        let non_holders = Vec::from_iter(
-            (candidates.iter()).map(|dealer| (dealer, self.find_non_holders(dealer))),
-        );
+        let non_holders = self.list_non_holders(candidates);
         let choose_for = |receivers: PartySet| {
             let mut ranked = non_holders.clone();
-            ranked.sort_by_key(|&(_, parties)| ((parties & receivers).len(), parties.len()));
+            ranked.sort_by_cached_key(|&(_, parties)| ((parties & receivers).len(), parties.len()));
             ranked.truncate(dealer_count);
             Choice {
                 dealers: ranked.iter().map(|&(dealer, _)| dealer).collect(),
@@ -47,7 +46,7 @@ impl PartHoldings {
             return first;
         }
         let mut by_size = self.0.clone();
-        by_size.sort_by_key(|&(_, dealers)| Reverse((dealers & candidates).len()));
+        by_size.sort_by_cached_key(|&(_, dealers)| Reverse((dealers & candidates).len()));
         let fastest = by_size.iter().take(quorum_size).map(|&(party, _)| party);
         let receiver_sets = [
             reporters,
@@ -63,9 +62,15 @@ impl PartHoldings {
             .unwrap_or(first)
     }
 
-    fn find_non_holders(&self, dealer: PartyId) -> PartySet {
-        let lacking = self.0.iter().filter(|(_, held)| !held.contains(dealer));
-        lacking.map(|&(party, _)| party).collect()
+    /// Returns each of `dealers` with the parties that lack its dealing.
+    fn list_non_holders(&self, dealers: PartySet) -> Vec<(PartyId, PartySet)> {
+        let mut by_dealer = [PartySet::EMPTY; u128::BITS as usize];
+        for &(party, held) in &self.0 {
+            for dealer in (dealers - held).iter() {
+                by_dealer[dealer.to_index()].insert(party);
+            }
+        }
+        Vec::from_iter((dealers.iter()).map(|dealer| (dealer, by_dealer[dealer.to_index()])))
     }
 
     /// Removes the party with the most missing corrections, sent or received, until the others have

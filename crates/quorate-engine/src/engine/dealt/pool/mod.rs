@@ -113,6 +113,8 @@ pub struct SegmentPool {
     forecast_count: u64,
     /// The lanes of the preparation that the job probably starts from. Its stages are unknown without them.
     pub lane_count: Option<usize>,
+    /// Whether that preparation still needs a packed quorum.
+    pub is_packing: bool,
     /// Whether the open job starts to deal only once its preparation has named the absent parties.
     awaits_absent_parties: bool,
     /// The `lane_count` of the open job's last forecast.
@@ -131,6 +133,7 @@ impl SegmentPool {
             open_epoch: OpenEpoch::default(),
             forecast_count: 0,
             lane_count: Some(1),
+            is_packing: false,
             forecast_lane_count: None,
             awaits_absent_parties: false,
             next_tick_at: Timestamp::default(),
@@ -349,7 +352,8 @@ impl SegmentPool {
             let timely_count = context.find_timely_parties(PartySet::default()).len();
             state.unhealthy_count = Some(context.parameters.party_count - timely_count);
         }
-        (state.window).select_segments(&consumer, &state.claims, &state.entries);
+        let party_count = context.parameters.party_count;
+        (state.window).select_segments(&consumer, &state.claims, &state.entries, party_count);
         state.consumer = consumer;
         remove_unusable_entries(state, context);
         let claimed_ids = state.list_own_claims(state.consumer.stage_index..MAX_STAGE_COUNT);

@@ -11,7 +11,7 @@ use quorate_types::ids::{PartyId, PartySet};
 use quorate_types::time::{Timestamp, scale_timeout};
 use serde::{Deserialize, Serialize};
 
-use crate::dealer_timers::ReplacementTimer;
+use crate::dealer_timers::{ReplacementTimer, has_too_many_excluded};
 use crate::engine::attempt::{Attempt, AttemptNumbering};
 use crate::preparation::AttemptState;
 
@@ -144,11 +144,13 @@ impl OpenEpoch {
         });
         let missing_dealers = observation.missing_dealers - responsive_parties;
         // A party with a congested link misses dealers that this party hears.
-        let is_confirmed = |(report, _): &(OpenReport, _)| {
+        let is_confirmed = |(report, _): &&(OpenReport, _)| {
             report.attempt == self.attempt
                 && !(report.missing_dealers - responsive_parties).is_empty()
         };
-        let is_unobtainable = (observation.is_outdated || self.reports.values().any(is_confirmed))
+        let blocked_count = self.reports.values().filter(is_confirmed).count();
+        let is_unobtainable = (observation.is_outdated
+            || has_too_many_excluded(parameters, blocked_count, responsive_parties.len()))
             && observation.is_admitted
             && responsive_parties.len() >= parameters.get_quorum_size();
         let mut report = OpenReport {

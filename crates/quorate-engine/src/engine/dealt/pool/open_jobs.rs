@@ -113,8 +113,9 @@ impl OpenJobs {
     }
 
     /// Divides the open jobs' share of the memory budget among them, in the order of their
-    /// deadlines, which all parties share. Then runs their timers. Returns the jobs that start dealing.
-    /// A job that has not opened yet starts only while the engine `is_idle`.
+    /// ranks, which all parties share. Then runs their timers. Returns the jobs that start dealing.
+    /// A job that has not opened yet starts only while the engine `is_idle`. Any but the first starts after its packed
+    /// preparation, which would otherwise share the hosts with segments that any quorum can deal later.
     pub(crate) fn advance_pools(
         &mut self,
         context: &mut JobContext,
@@ -124,12 +125,12 @@ impl OpenJobs {
         let size_bytes = sizes.map(|(ready, corrections)| ready + corrections).sum();
         let mut limit_bytes = context.engine.memory.update_open_pools(size_bytes);
         let mut pools = Vec::from_iter(self.pools.values_mut());
-        pools.sort_by_key(|(open_job, _)| open_job.deadline);
+        pools.sort_by_key(|(open_job, _)| (open_job.rank_time, open_job.job));
         let (mut started_jobs, mut may_forecast) = (Vec::new(), true);
         let is_contended = pools
             .iter()
             .any(|(_, pool)| pool.state.window.is_truncated());
-        for (open_job, pool) in pools {
+        for (index, (open_job, pool)) in pools.into_iter().enumerate() {
             let reserved_bytes = pool.get_reserved_bytes();
             if context.now < pool.next_tick_at
                 && reserved_bytes <= limit_bytes * usize::from(!is_contended)
@@ -142,7 +143,7 @@ impl OpenJobs {
             let was_empty = pool.state.window.get_segments().is_empty();
             pool.handle_tick(context);
             advance_open_epoch(pool, context);
-            spooling::store_entries(&mut pool.state, context, (open_job.deadline, is_contended));
+            spooling::store_entries(&mut pool.state, context, (open_job.rank_time, is_contended));
             // A due job ranks by the time when it became due, which has passed. Corrections that are
             // still queued at the deadline already have the rank of their due job.
             let consumer = Consumer {
@@ -163,6 +164,7 @@ impl OpenJobs {
                 && pool.forecast_lane_count != Some(lane_count)
                 && (is_idle || context.get_wall_time() >= open_job.opening_time)
                 && !pool.awaits_absent_parties
+                && (index == 0 || !pool.is_packing)
                 && std::mem::take(&mut may_forecast)
             {
                 pool.forecast_lane_count = Some(lane_count);
@@ -259,6 +261,7 @@ mod tests {
                     job: JOB,
                     opening_time: context.now,
                     deadline: context.now,
+                    rank_time: context.now,
                     program: assignment.program,
                     program_context: assignment.program_context,
                     keys,

@@ -14,6 +14,9 @@ const LOOKAHEAD_BYTES: usize = 48 << 20;
 /// A segment is claimed when the stages between the current one and its own have fewer layers
 /// than this, which is about the duration of a claim.
 const CLAIM_LAYER_COUNT: usize = 5;
+/// A due job looks that much further ahead per this many parties, because their announcements and votes are batched.
+/// A segment that is unclaimed when a reveal lowers its demand is dealt again.
+const PARTIES_PER_CLAIM_DISTANCE: usize = 32;
 /// A job with fewer layers claims nothing while it is open. A claim whose dealer fails before a
 /// receiver restarts can cost an epoch change, which would take several times as long as that job.
 const MIN_EARLY_CLAIM_LAYER_COUNT: usize = 8;
@@ -74,7 +77,12 @@ impl Window {
         consumer: &Consumer,
         claims: &Claims,
         entries: &BTreeMap<SegmentId, Entry>,
+        party_count: usize,
     ) {
+        let claim_layer_count = match consumer.limit_bytes {
+            Some(_) => CLAIM_LAYER_COUNT,
+            None => CLAIM_LAYER_COUNT * party_count.div_ceil(PARTIES_PER_CLAIM_DISTANCE),
+        };
         let (mut lookahead_bytes, mut layer_count, mut is_previous_small) = (0, 0, true);
         let layer_counts = self.forecasts.values().map(|forecast| forecast.layer_count);
         let attempt = consumer.attempt;
@@ -92,7 +100,7 @@ impl Window {
             else {
                 break;
             };
-            let is_claimed = may_claim && layer_count < CLAIM_LAYER_COUNT;
+            let is_claimed = may_claim && layer_count < claim_layer_count;
             let factor = if is_claimed { 1 } else { UNCLAIMED_SIZE_FACTOR };
             let entry = entries.get(&id);
             let is_dormant = consumer.limit_bytes.is_some()
@@ -133,13 +141,15 @@ mod tests {
         run_pool_test(|pool, _| {
             let (window, size_bytes) = (&mut pool.window, DEMAND.get_size_bytes());
             window.set_forecasts(Vec::from_iter((0..3).map(|index| (index, FORECAST))));
-            for (limit_bytes, expected) in [
-                (None, (3, 2, 4 * size_bytes)),
-                (Some(3 * size_bytes), (2, 2, 2 * size_bytes)),
-                (Some(0), (0, 0, 0)),
+            for (party_count, limit_bytes, expected) in [
+                (4, None, (3, 2, 4 * size_bytes)),
+                (100, None, (3, 3, 3 * size_bytes)),
+                (100, Some(3 * size_bytes), (2, 2, 2 * size_bytes)),
+                (4, Some(3 * size_bytes), (2, 2, 2 * size_bytes)),
+                (4, Some(0), (0, 0, 0)),
             ] {
                 pool.consumer.limit_bytes = limit_bytes;
-                window.select_segments(&pool.consumer, &pool.claims, &pool.entries);
+                window.select_segments(&pool.consumer, &pool.claims, &pool.entries, party_count);
                 assert_eq!(
                     (
                         window.segments.len(),
