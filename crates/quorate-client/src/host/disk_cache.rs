@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::fs::{DirBuilder, File, TryLockError};
 use std::io::{self, Read, Write};
 use std::os::unix::fs::DirBuilderExt;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::SystemTime;
 
@@ -38,6 +38,11 @@ pub(crate) fn find_cache_directory() -> Option<PathBuf> {
     let user_directory =
         get_path("XDG_CACHE_HOME").or_else(|| Some(get_path("HOME")?.join(".cache")));
     get_path("CACHE_DIRECTORY").or_else(|| Some(user_directory?.join("quorate")))
+}
+
+/// Creates `path` and its parents with mode 0700, unless it exists.
+pub(crate) fn create_private_directory(path: &Path) -> io::Result<()> {
+    DirBuilder::new().recursive(true).mode(0o700).create(path)
 }
 
 impl DiskCache {
@@ -93,7 +98,7 @@ impl DiskCache {
             return;
         }
         let write = || {
-            self.create_directory()?;
+            create_private_directory(&self.directory)?;
             let mut file = tempfile::NamedTempFile::new_in(&self.directory)?;
             file.write_all(data)?;
             file.persist(self.directory.join(name))?;
@@ -116,15 +121,11 @@ impl DiskCache {
         file.try_lock().map(|()| file)
     }
 
-    /// Like [`Self::try_lock`], but blocks while another process has the lock.
-    pub(crate) fn wait_for_lock(&self, name: &str) -> io::Result<File> {
-        let file = self.open_lock_file(name)?;
-        file.lock().map(|()| file)
-    }
-
     fn open_lock_file(&self, name: &str) -> io::Result<File> {
         let path = self.get_lock_path(name);
-        File::open(&path).or_else(|_| self.create_directory().and_then(|()| File::create(&path)))
+        File::open(&path).or_else(|_| {
+            create_private_directory(&self.directory).and_then(|()| File::create(&path))
+        })
     }
 
     /// Marks `file` as used. For a lock, that shows the waiting processes that its holder makes progress.
@@ -141,13 +142,6 @@ impl DiskCache {
 
     fn get_lock_path(&self, name: &str) -> PathBuf {
         self.directory.join(format!("{name}.lock"))
-    }
-
-    fn create_directory(&self) -> io::Result<()> {
-        DirBuilder::new()
-            .recursive(true)
-            .mode(0o700)
-            .create(&self.directory)
     }
 
     fn remove_oldest_files(&self) -> io::Result<()> {

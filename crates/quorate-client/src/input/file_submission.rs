@@ -1,6 +1,6 @@
 //! Submits input files to reports or programs: one, or all of a manifest over the client's connections.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Instant;
 
@@ -197,11 +197,11 @@ impl NetworkClient {
         })
     }
 
-    /// Saves all `inputs`, those with the earliest deadline first, and passes each one's index and outcome to
+    /// Saves all `inputs`, in the order of their jobs, and passes each one's index and outcome to
     /// `handle_outcome` as it ends. An input that fails or waits does not hold up the others.
     pub async fn submit_files(
         &self,
-        inputs: Vec<(usize, FileInput)>,
+        mut inputs: Vec<(usize, FileInput)>,
         queue: &SubmissionQueue,
         deadline: Timestamp,
         mut handle_outcome: impl FnMut(usize, Result<SavedFile, ClientError>),
@@ -210,30 +210,40 @@ impl NetworkClient {
             let job = (self.get_input_job(&input.job, &input.settings, deadline)).await;
             (index, job, input)
         };
-        let submit_file = |index, job, input| async move {
-            let outcome = self.submit_file(job, input, Some(queue), deadline).await;
-            (index, outcome)
+        let submit_file = |order: (Timestamp, usize), job, input| async move {
+            (
+                order,
+                self.submit_file(job, input, Some(queue), deadline).await,
+            )
         };
+        inputs.sort_by_cached_key(|(_, input)| input.job.compute_name_rank());
         let reads = Vec::from_iter(inputs.into_iter().map(read_job));
         let mut reads = stream::iter(reads).buffer_unordered(MAX_READ_COUNT);
         let (mut ready_inputs, mut submissions) = (BTreeMap::new(), FuturesUnordered::new());
+        let mut running_orders = BTreeSet::new();
         loop {
-            let can_start = !ready_inputs.is_empty()
-                && submissions.len() < count_current_turns(self.get_roster(), self.member);
+            // The parties serve the inputs of later jobs after this one, so it must not wait for them.
+            let can_start = ready_inputs.keys().next().is_some_and(|order| {
+                let turn_count = count_current_turns(self.get_roster(), self.member);
+                running_orders.range(..order).count() < turn_count
+                    && running_orders.len() < 2 * turn_count
+            });
             tokio::select! {
                 biased;
                 Some((index, job, input)) = reads.next() => match job {
-                    Ok(job) => {
-                        let order = (job.instance.get_deadline(), job.get_id(), index);
-                        ready_inputs.insert(order, (job, input));
-                    }
+                    Ok(job) => drop(ready_inputs.insert((job.instance.compute_rank_time(), index), (job, input))),
                     Err(error) => handle_outcome(index, Err(error)),
                 },
                 () = std::future::ready(()), if can_start => {
-                    let first = ready_inputs.pop_first();
-                    submissions.extend(first.map(|((.., index), (job, input))| submit_file(index, job, input)));
+                    if let Some((order, (job, input))) = ready_inputs.pop_first() {
+                        running_orders.insert(order);
+                        submissions.push(submit_file(order, job, input));
+                    }
                 }
-                Some((index, outcome)) = submissions.next() => handle_outcome(index, outcome),
+                Some((order, outcome)) = submissions.next() => {
+                    running_orders.remove(&order);
+                    handle_outcome(order.1, outcome);
+                }
                 else => return,
             }
         }

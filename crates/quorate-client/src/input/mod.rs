@@ -14,5 +14,6 @@ pub(crate) mod parsing_turn;
 pub(crate) mod submission;
 pub(crate) mod submission_turn;
 pub(crate) mod terms;
+mod turn_queue;
 pub(crate) mod upload;
 pub(crate) mod upload_seeds;

@@ -2,43 +2,38 @@
 //!
 //! Processes that share the cores all finish late, while the link is idle. A few at a time keep it busy.
 
-use std::fs::{File, TryLockError};
 use std::time::Duration;
 
-use crate::host::disk_cache::{DiskCache, find_cache_directory};
+use quorate_api::job_id::JobId;
+
+use crate::host::disk_cache::find_cache_directory;
+use crate::input::turn_queue::{Turn, TurnLimits, TurnQueue, compute_position};
 
 /// This many processes produce inputs faster than 1 Gbit/s carries their copies.
-const TURN_COUNT: usize = 4;
-const POLL_INTERVAL: Duration = Duration::from_millis(25);
+const LIMITS: TurnLimits = TurnLimits {
+    count: 4,
+    saturated_count: 4,
+    is_saturated: || false,
+};
+const POLL_INTERVAL: Duration = Duration::from_millis(2);
 /// The processes that have the turns may be frozen.
-const MAX_POLL_COUNT: usize = 60;
+const MAX_WAIT: Duration = Duration::from_millis(1500);
 
 /// Lets a process parse its input file until it is dropped.
 pub struct ParsingTurn {
-    _lock: Option<File>,
+    _turn: Option<Turn>,
 }
 
 impl ParsingTurn {
-    /// Waits until few processes of this user have a turn, but at most 1.5 s or about `max_wait`.
-    pub fn wait_for_turn(max_wait: Duration) -> Self {
-        let cache = find_cache_directory()
-            .map(|directory| DiskCache::new(directory.join("turns"), TURN_COUNT));
-        for _ in 0..MAX_POLL_COUNT.min(max_wait.div_duration_f32(POLL_INTERVAL) as usize) {
-            for index in 0..TURN_COUNT {
-                match cache
-                    .as_ref()
-                    .map(|cache| cache.try_lock(&index.to_string()))
-                {
-                    Some(Err(TryLockError::WouldBlock)) => {}
-                    outcome => {
-                        return Self {
-                            _lock: outcome.and_then(Result::ok),
-                        };
-                    }
-                }
-            }
-            std::thread::sleep(POLL_INTERVAL);
+    /// Waits until few processes of this user with jobs before `job` have a turn, but at most 1.5 s or about `max_wait`.
+    pub fn wait_for_turn(job: &JobId, max_wait: Duration) -> Self {
+        let queue = find_cache_directory().map(|directory| TurnQueue {
+            directory: directory.join("turns"),
+            poll_interval: POLL_INTERVAL,
+        });
+        let (position, max_wait) = (compute_position(job), max_wait.min(MAX_WAIT));
+        Self {
+            _turn: queue.map(|queue| queue.wait_for_turn(position, || LIMITS, max_wait, || false)),
         }
-        Self { _lock: None }
     }
 }

@@ -2,11 +2,11 @@
 //!
 //! The others have no connection, no roster and no parsed file, so their wait costs neither the parties nor the host anything.
 
-use std::fs::{File, TryLockError};
 use std::path::Path;
-use std::sync::{Arc, mpsc};
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use quorate_api::job_id::JobId;
 use quorate_api::statement::InputReceipt;
 use quorate_types::ids::{Digest, MemberId};
 use quorate_types::roster::Roster;
@@ -19,6 +19,7 @@ use crate::host::local_steps::run_blocking;
 use crate::input::extra_turns::{read_extra_count, record_submission};
 use crate::input::late::SubmitOptions;
 use crate::input::submission::InputValues;
+use crate::input::turn_queue::{Turn, TurnLimits, TurnQueue, compute_position};
 use crate::network::NetworkClient;
 use crate::state::job::Job;
 
@@ -28,16 +29,11 @@ const MIN_TURN_COUNT: usize = 4;
 const CLUSTER_TURN_COUNT: usize = 2048;
 /// The further turns are taken only while the host has spare CPU time.
 const SATURATED_TURN_COUNT: usize = 6;
-/// The processes that have the turns may be frozen, so a stall of this length adds one turn.
-const EXTRA_TURN_INTERVAL: Duration = Duration::from_secs(15);
 /// This many yields take longer than [`MAX_YIELD_DURATION`] if several threads wait for each core.
 const YIELD_COUNT: usize = 4;
 const MAX_YIELD_DURATION: Duration = Duration::from_millis(25);
-/// The first waiting process tries the turns at this interval.
+const DIRECTORY_NAME: &str = "submissions";
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
-/// So do the others at this one, because the first may be frozen.
-const QUEUED_POLL_INTERVAL: Duration = Duration::from_secs(5);
-const QUEUE_LOCK_NAME: &str = "queue";
 /// The shares of an input take memory in proportion to its values, so a larger one counts as several.
 const VALUES_PER_PERMIT: usize = 40_000;
 
@@ -72,9 +68,7 @@ pub(crate) fn is_crowded(roster: &Roster, member: MemberId) -> bool {
 /// Lets a process submit an input until it is dropped.
 #[derive(Default)]
 pub struct SubmissionTurn {
-    lock: Option<File>,
-    index: usize,
-    has_waited: bool,
+    turn: Turn,
     started_at: Option<Instant>,
 }
 
@@ -89,85 +83,48 @@ impl SubmissionTurn {
 
     /// Returns a number that differs among the host's concurrent submissions, unless this one started alone.
     pub fn get_spread_index(&self) -> Option<usize> {
-        (self.index > 0 || self.has_waited).then_some(self.index)
+        (self.turn.index > 0 || self.turn.has_waited).then_some(self.turn.index)
     }
 
-    /// Blocks until few processes of this user have a turn, but at most for about `max_wait`. Their number is the one
-    /// that the last [`crate::ClientSetup::publish_turn_count`] for the `client.toml` at `config_path` has stored.
-    pub fn wait_for_turn(config_path: &Path, max_wait: Duration) -> Self {
-        let (Some(cache), name) = (open_cache(), format_count_name(config_path)) else {
+    /// Blocks until few processes of this user with jobs before `job` have a turn, but at most for about `max_wait`. Their
+    /// number is the one that the last [`crate::ClientSetup::publish_turn_count`] for the `client.toml` at `config_path` has stored.
+    pub fn wait_for_turn(config_path: &Path, job: &JobId, max_wait: Duration) -> Self {
+        let name = format_count_name(config_path);
+        Self::wait_in_queue(
+            job,
+            |cache| read_turn_count(cache, &name),
+            max_wait,
+            || false,
+        )
+    }
+
+    fn wait_in_queue(
+        job: &JobId,
+        count_turns: impl Fn(&DiskCache) -> usize,
+        max_wait: Duration,
+        is_cancelled: impl Fn() -> bool,
+    ) -> Self {
+        let Some((cache, directory)) = open_cache().zip(find_cache_directory()) else {
             return Self::default();
         };
-        Self::wait_in_queue(&cache, || read_turn_count(&cache, &name), max_wait)
-    }
-
-    /// The processes queue for one lock in the kernel, and so start about in the order of their arrival.
-    fn wait_in_queue(
-        cache: &DiskCache,
-        count_turns: impl Fn() -> usize,
-        max_wait: Duration,
-    ) -> Self {
-        let started_at = Instant::now();
-        let poll_turn = |stall| match started_at.elapsed() < max_wait {
-            true => Self::poll_turn(cache, count_turns(), stall),
-            false => Some(Self::default()),
+        let queue = TurnQueue {
+            directory: directory.join(DIRECTORY_NAME),
+            poll_interval: POLL_INTERVAL,
         };
-        if let Some(turn) = poll_turn(Duration::ZERO) {
-            return turn;
+        let get_limits = || TurnLimits {
+            count: add_extra_turns(&cache, count_turns(&cache)),
+            saturated_count: SATURATED_TURN_COUNT,
+            is_saturated: is_host_saturated,
+        };
+        Self {
+            turn: queue.wait_for_turn(compute_position(job), get_limits, max_wait, is_cancelled),
+            started_at: Some(Instant::now()),
         }
-        let ((sender, receiver), queue) = (mpsc::channel(), cache.clone());
-        // After a failure to start the thread, the process polls as if it were the first.
-        let _ = std::thread::Builder::new()
-            .spawn(move || sender.send(queue.wait_for_lock(QUEUE_LOCK_NAME)));
-        let (mut _queue_lock, mut stall) = (None, Duration::ZERO);
-        loop {
-            let (polled_at, marker) = (Instant::now(), cache.read_progress_marker(QUEUE_LOCK_NAME));
-            let timeout = QUEUED_POLL_INTERVAL.min(max_wait.saturating_sub(started_at.elapsed()));
-            match receiver.recv_timeout(timeout) {
-                Ok(lock) => _queue_lock = Some(lock.inspect(DiskCache::update_modification_time)),
-                Err(mpsc::RecvTimeoutError::Timeout) => {}
-                Err(mpsc::RecvTimeoutError::Disconnected) => std::thread::sleep(POLL_INTERVAL),
-            }
-            // A queue that moves adds no turn, however long it is.
-            if cache.read_progress_marker(QUEUE_LOCK_NAME) == marker {
-                stall += polled_at.elapsed();
-            }
-            if let Some(mut turn) = poll_turn(stall) {
-                turn.has_waited = true;
-                return turn;
-            }
-        }
-    }
-
-    /// Returns a free turn, for a process whose queue has not moved for `stall` in all.
-    fn poll_turn(cache: &DiskCache, turn_count: usize, stall: Duration) -> Option<Self> {
-        let turn_count = add_extra_turns(cache, turn_count);
-        Self::take_turn(cache, turn_count, stall, is_host_saturated)
-    }
-
-    /// Takes the first free turn. A cache without locks limits nothing.
-    fn take_turn(
-        cache: &DiskCache,
-        turn_count: usize,
-        stall: Duration,
-        is_saturated: impl Fn() -> bool,
-    ) -> Option<Self> {
-        let extra_count = stall.div_duration_f32(EXTRA_TURN_INTERVAL) as usize;
-        (0..turn_count + extra_count)
-            .take_while(|&index| index != SATURATED_TURN_COUNT + extra_count || !is_saturated())
-            .map(|index| (index, cache.try_lock(&index.to_string())))
-            .find(|(_, outcome)| !matches!(outcome, Err(TryLockError::WouldBlock)))
-            .map(|(index, outcome)| Self {
-                lock: outcome.ok(),
-                index,
-                has_waited: false,
-                started_at: Some(Instant::now()),
-            })
     }
 }
 
 fn open_cache() -> Option<DiskCache> {
-    let directory = find_cache_directory()?.join("submissions");
+    let directory = find_cache_directory()?.join(DIRECTORY_NAME);
     // Removing the file of a lock would add a turn.
     Some(DiskCache::new(directory, 16 * MAX_TURN_COUNT))
 }
@@ -188,13 +145,6 @@ pub(crate) fn write_turn_count(config_path: &Path, turn_count: usize) {
     let name = format_count_name(config_path);
     if let Some(cache) = open_cache().filter(|cache| read_turn_count(cache, &name) != turn_count) {
         cache.write_file(&name, &[turn_count as u8]);
-    }
-}
-
-impl Drop for SubmissionTurn {
-    fn drop(&mut self) {
-        // A forked process shares the lock, so closing the file would not release it.
-        let _ = self.lock.as_ref().map(File::unlock);
     }
 }
 
@@ -225,7 +175,7 @@ impl SubmissionQueue {
         };
         let max_wait = client.compute_remaining_time(turn_deadline) / 2;
         let turn_count = count_turns(client.get_roster(), client.member);
-        let turn = self.wait_for_turn(values.values.len(), turn_count, max_wait);
+        let turn = self.wait_for_turn(job.get_id(), values.values.len(), turn_count, max_wait);
         let activity = "waiting for earlier submissions";
         client.progress.report_wait(activity);
         let (turn, _permits) = (client.run_local_step(activity, turn_deadline, turn)).await?;
@@ -237,6 +187,7 @@ impl SubmissionQueue {
     /// `max_wait` bounds only the wait for other processes, which may be frozen.
     async fn wait_for_turn(
         &self,
+        job: JobId,
         value_count: usize,
         turn_count: usize,
         max_wait: Duration,
@@ -244,16 +195,13 @@ impl SubmissionQueue {
         let started_at = Instant::now();
         let permit_count = (value_count.div_ceil(VALUES_PER_PERMIT)).clamp(1, MAX_TURN_COUNT);
         let permits = self.0.acquire_many(permit_count as u32).await;
-        let poll_turn = move || match open_cache().filter(|_| started_at.elapsed() < max_wait) {
-            Some(cache) => SubmissionTurn::poll_turn(&cache, turn_count, started_at.elapsed()),
-            None => Some(SubmissionTurn::default()),
+        // The thread outlasts a caller that is cancelled.
+        let (sender, _receiver) = tokio::sync::oneshot::channel::<()>();
+        let max_wait = max_wait.saturating_sub(started_at.elapsed());
+        let wait_in_queue = move || {
+            SubmissionTurn::wait_in_queue(&job, |_| turn_count, max_wait, || sender.is_closed())
         };
-        loop {
-            match run_blocking(poll_turn).await {
-                Some(turn) => return (turn, permits),
-                None => tokio::time::sleep(POLL_INTERVAL.max(started_at.elapsed() / 50)).await,
-            }
-        }
+        (run_blocking(wait_in_queue).await, permits)
     }
 }
 
@@ -273,8 +221,14 @@ mod tests {
     #[tokio::test]
     async fn a_queue_admits_fewer_large_inputs() {
         let queue = SubmissionQueue::default();
-        let wait_for_turn =
-            |value_count| queue.wait_for_turn(value_count, MAX_TURN_COUNT, Duration::ZERO);
+        let wait_for_turn = |value_count| {
+            queue.wait_for_turn(
+                "job".parse().unwrap(),
+                value_count,
+                MAX_TURN_COUNT,
+                Duration::ZERO,
+            )
+        };
         let turns = [
             wait_for_turn(1_000_000).await,
             wait_for_turn(1_000_000).await,
@@ -288,43 +242,5 @@ mod tests {
         drop(turns);
         drop(third.await);
         drop(wait_for_turn(usize::MAX).await);
-    }
-
-    #[test]
-    fn queued_processes_never_exceed_the_turn_count() -> std::io::Result<()> {
-        let directory = tempfile::tempdir()?;
-        let cache = DiskCache::new(directory.path().join("submissions"), MAX_TURN_COUNT);
-        let permits = Semaphore::new(2);
-        std::thread::scope(|scope| {
-            for _ in 0..8 {
-                scope.spawn(|| {
-                    let _turn = SubmissionTurn::wait_in_queue(&cache, || 2, Duration::MAX);
-                    let permit = permits.try_acquire();
-                    assert!(permit.is_ok(), "a third process has a turn");
-                    std::thread::sleep(POLL_INTERVAL);
-                });
-            }
-        });
-        Ok(())
-    }
-
-    #[test]
-    fn saturated_host_has_few_turns_and_a_long_wait_adds_one() -> std::io::Result<()> {
-        let directory = tempfile::tempdir()?;
-        let cache = DiskCache::new(directory.path().join("submissions"), MAX_TURN_COUNT);
-        let take_turns = |elapsed, is_saturated| {
-            Vec::from_iter(std::iter::from_fn(|| {
-                SubmissionTurn::take_turn(&cache, MAX_TURN_COUNT, elapsed, || is_saturated)
-            }))
-        };
-        let turns = [
-            take_turns(Duration::ZERO, true),
-            take_turns(EXTRA_TURN_INTERVAL, true),
-            take_turns(Duration::ZERO, false),
-        ];
-        assert_eq!(turns.each_ref().map(Vec::len), [6, 1, 57]);
-        drop(turns);
-        assert_eq!(take_turns(Duration::ZERO, true).len(), SATURATED_TURN_COUNT);
-        Ok(())
     }
 }

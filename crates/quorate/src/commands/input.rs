@@ -248,11 +248,11 @@ fn run_with_input<T>(
     let bytes = read_input(connection, path)?;
     show_activity("waiting for the bank's other submissions");
     let max_wait = connection.compute_remaining_time() / 2;
-    let turn = SubmissionTurn::wait_for_turn(&connection.config, max_wait);
+    let turn = SubmissionTurn::wait_for_turn(&connection.config, &id, max_wait);
     let setup = ClientSetup::load_files(&connection.config)?;
     setup.publish_turn_count(&connection.config);
     show_activity("parsing the file");
-    let parsing_turn = ParsingTurn::wait_for_turn(connection.compute_remaining_time() / 2);
+    let parsing_turn = ParsingTurn::wait_for_turn(&id, connection.compute_remaining_time() / 2);
     let file = parse_input(connection, path, bytes, options)?;
     drop(parsing_turn);
     connection.run_with_client(setup, turn.get_spread_index(), async |client, deadline| {
