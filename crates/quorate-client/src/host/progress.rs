@@ -38,6 +38,7 @@ impl Progress {
 
     /// Tells the user what the operation waits for. `activity` completes "timeout while".
     pub(crate) fn report_wait(&self, activity: &'static str) {
+        tracing::debug!(activity, "the client waits");
         if let Some(observer) = &self.wait_observer {
             observer(activity);
         }
