@@ -10,14 +10,19 @@ use quorate_types::ids::BankId;
 use super::no_fault_times::NoFaultTimes;
 use super::programs::{JobShape, ShapeOracle};
 use super::recording::Recording;
+use super::seal_pause::remove_seal_misses;
 use crate::measurement::Measurement;
 
-/// Returns the job times, the figures and every violation.
-pub fn check_recording(mut recording: Recording) -> Measurement {
+/// Returns the job times, the figures and every violation but the expected ones.
+pub fn check_recording(mut recording: Recording, expects_seal_pause: bool) -> Measurement {
     let no_fault_times = assign_no_fault_times(&mut recording);
     let history = &recording.history;
-    let violations = check_history(history, &ShapeOracle(&recording.shapes));
+    let mut violations = check_history(history, &ShapeOracle(&recording.shapes));
     let mut measurement = Measurement::default();
+    if expects_seal_pause {
+        let count = remove_seal_misses(history, &mut violations);
+        measurement.add_to_maximum("seal_miss_count", [count as f64]);
+    }
     measurement.job_seconds = (measure_job_times(history).values())
         .map(Duration::as_secs_f64)
         .collect();
@@ -39,6 +44,10 @@ pub fn check_recording(mut recording: Recording) -> Measurement {
         (
             "fault_count",
             count_events(|kind| matches!(kind, EventKind::FaultStarted { .. })),
+        ),
+        (
+            "party_change_count",
+            count_events(|kind| matches!(kind, EventKind::LiveEpochsChanged(_))),
         ),
         (
             "submission_count",
@@ -310,14 +319,24 @@ mod tests {
             add_event(&mut recording, 3, fault);
             add_event(&mut recording, 4, EventKind::FaultEnded { id: 0 });
             add_job(&mut recording, "second", 20..end_seconds);
-            assert_eq!(check_recording(recording).violations.len(), expected_count);
+            assert_eq!(
+                check_recording(recording, false).violations.len(),
+                expected_count
+            );
         }
     }
 
     #[test]
     fn a_change_of_the_parties_does_not_extend_the_limit_of_a_job() {
-        for (change_seconds, end_seconds, expected_count) in [(22, 26, 0), (22, 27, 1), (15, 27, 1)]
-        {
+        // The last number is the count of violations if the pause at the seal is expected.
+        for (change_seconds, end_seconds, expected_count, unexpected_count) in [
+            (22, 26, 0, 0),
+            (22, 27, 1, 0),
+            (15, 27, 1, 0),
+            (22, 37, 1, 1),
+            (9, 27, 1, 1),
+            (31, 27, 1, 1),
+        ] {
             let mut recording = create_recording();
             add_job(&mut recording, "first", 0..2);
             let (kind, parties) = (FaultKind::Kill, vec![PartyId(0)]);
@@ -335,7 +354,14 @@ mod tests {
             }]);
             add_event(&mut recording, change_seconds, change);
             recording.history.events.sort_by_key(|event| event.time);
-            assert_eq!(check_recording(recording).violations.len(), expected_count);
+            assert_eq!(
+                check_recording(recording.clone(), true).violations.len(),
+                unexpected_count
+            );
+            assert_eq!(
+                check_recording(recording, false).violations.len(),
+                expected_count
+            );
         }
     }
 
@@ -354,13 +380,13 @@ mod tests {
         let expected_references = [(recording.shapes["late"], DueCause::LastInput)];
         assert_eq!(list_missing_references(&recording), expected_references);
         assert_eq!(
-            check_recording(recording.clone()).violations,
+            check_recording(recording.clone(), false).violations,
             ["job late has no no-fault time, so P3 is not checked"]
         );
 
         recording.reference_jobs.insert("reference".to_owned());
         assert_eq!(list_missing_references(&recording), []);
-        let violations = check_recording(recording).violations;
+        let violations = check_recording(recording, false).violations;
         assert!(matches!(&violations[..], [text] if text.starts_with("Timeliness: job late")));
     }
 
@@ -373,7 +399,7 @@ mod tests {
                 submission.input.0 += 1;
             }
         }
-        assert_eq!(check_recording(recording).wrong_count, 1);
+        assert_eq!(check_recording(recording, false).wrong_count, 1);
     }
 
     #[test]
@@ -388,7 +414,7 @@ mod tests {
             SubmitOutcome::Refused,
         );
         assert_eq!(
-            check_recording(recording).violations,
+            check_recording(recording, false).violations,
             ["job job: the only input of bank-02 was both refused and saved"]
         );
     }

@@ -88,10 +88,15 @@ async fn add_and_remove_bank(run: &Run, random: &mut impl Rng) -> anyhow::Result
         anyhow::Ok(roster)
     };
     let rekeyed_bank = BankId::from_index(random.random_range(0..operators.len()));
+    // The changes of a short run must still meet its faults.
+    let max_interval = match run.options.chaos.change_parties {
+        true => MAX_CHANGE_INTERVAL.min(run.options.chaos.duration / 4),
+        false => MAX_CHANGE_INTERVAL,
+    };
     let mut wait_for_interval = || {
         members
             .stop
-            .run_until_cancelled(sleep(draw_duration(MAX_CHANGE_INTERVAL, random)))
+            .run_until_cancelled(sleep(draw_duration(max_interval, random)))
     };
     let rival = build_client_addition(&format!("client-{}", bank.0));
     let clients = (desk, &operators[..]);

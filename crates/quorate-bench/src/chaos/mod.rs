@@ -14,6 +14,7 @@ mod options;
 mod programs;
 mod recording;
 mod references;
+mod seal_pause;
 mod series;
 mod storage_outage;
 mod submissions;
@@ -88,7 +89,10 @@ pub async fn run_chaos(options: &Options) -> anyhow::Result<Summary> {
     if let Some(path) = &options.chaos.history {
         write_recording(path, &recording).with_context(|| path.display().to_string())?;
     }
-    Ok(check::check_recording(recording).build_summary(options.scenario))
+    Ok(
+        check::check_recording(recording, options.chaos.expect_seal_pause)
+            .build_summary(options.scenario),
+    )
 }
 
 async fn record_run(mut options: Options) -> anyhow::Result<Recording> {

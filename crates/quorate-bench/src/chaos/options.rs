@@ -15,6 +15,9 @@ pub struct ChaosOptions {
     /// Also adds, rekeys and removes parties during the faults
     #[arg(long)]
     pub change_parties: bool,
+    /// Counts a job that misses P3 by at most 10 s at the seal of such a change, instead of failing
+    #[arg(long)]
+    pub expect_seal_pause: bool,
     /// Saves the history to this JSON file
     #[arg(long, value_name = "FILE")]
     pub history: Option<PathBuf>,
