@@ -91,7 +91,7 @@ No rule became redundant. These cases have no evidence, and are limits:
 - A formula that reads another workbook, the clock or a macro. Refusing every formula that the reader cannot compute would refuse correct workbooks, whose saved values are what their users see. It now computes sorted lookups, `SUMPRODUCT`, `PRODUCT`, `AVERAGE` and all roundings; other functions stay a known issue.
 - A bank that joins a program's series. The result is that of the approved program and names the bank, exactly as a report does until that bank's first input. Adding it would run a program that nobody has approved.
 
-A second reading of the changed tests found 19 refusals of titles and 2 of columns that were deleted with their heuristics. All still held, and have tests again. The model of a dropping change had lost no property.
+A second reading of the changed tests found 6 refusals of titles and 2 of columns that were deleted with their heuristics. All still held, and have tests again. The model of a dropping change had lost no property.
 
 ## What remains
 

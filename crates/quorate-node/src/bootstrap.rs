@@ -44,6 +44,8 @@ pub async fn bootstrap_party(config_path: &Path, timeout: Duration) -> Result<()
             "the parties of this cluster have changed, and a party that joins needs no bootstrap";
         return Err(ConfigError::new(config_path, cause).into());
     }
+    // A new cluster has no earlier release.
+    StorageConfig::set_written_format(crate::storage::FORMAT_VERSION);
     let marker_path = config_path.with_extension(MARKER_EXTENSION);
     // Release 0.4.0 did not sync the marker, so a power loss may have emptied it.
     let is_own_marker = |text: String| {

@@ -34,4 +34,4 @@ pub use data_loss::accept_data_loss;
 pub use error::NodeError;
 pub use process::{disable_core_dumps, disable_huge_pages};
 pub use startup::run_party;
-pub use upgrade::{build_executable_path, check_party, run_check, select_executable};
+pub use upgrade::{build_executable_path, check_party, is_on_trial, run_check, select_executable};

@@ -15,6 +15,10 @@ use crate::{
 
 /// A release fails after this long without a quorum, and is stable after this long with one.
 const STALL_TIMEOUT: Duration = Duration::from_secs(30);
+/// A trial fails if its jobs open no value for this long, before any has finished.
+const PROGRESS_TIMEOUT: Duration = Duration::from_secs(60);
+/// It also fails if none has finished this long after the first one began.
+const FIRST_RESULT_TIMEOUT: Duration = Duration::from_mins(15);
 /// A party that starts no further job votes after this long, even if jobs still run. A job that only some parties
 /// have started cannot end, and the restart takes most of the remaining pause.
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(3);
@@ -28,6 +32,10 @@ const REPORT_DELAY: Duration = Duration::from_secs(1);
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
 /// The lifetime of an operator's request, and the interval of the other polls and of a stalled party's rounds.
 const REFRESH_INTERVAL: Duration = Duration::from_secs(5);
+/// A request counts for this long towards the t+1 members that a risky activation needs.
+const CONSENT_LIFETIME: Duration = Duration::from_hours(24);
+/// One member may start this many trials, if the release has failed before.
+const MAX_UNCONFIRMED_TRIAL_NUMBER: u32 = 2;
 /// A failed check of the installed executable is repeated after this long.
 const CHECK_RETRY_DELAY: Duration = Duration::from_secs(60);
 
@@ -43,6 +51,27 @@ pub struct PartyCondition {
     pub has_running_job: bool,
     /// Whether this process has computed a result.
     pub has_finished_job: bool,
+    /// Whether this process has stopped an attempt of a job for inconsistent values.
+    pub has_stopped_attempt: bool,
+    /// The size of the values that this process has opened.
+    pub opened_bytes: u64,
+}
+
+/// The storage formats of a process.
+#[derive(Clone, Copy, Debug)]
+pub struct FormatVersions {
+    /// That of its release.
+    pub own: u32,
+    /// The one that it writes.
+    pub written: u32,
+}
+
+/// The time for which a ready party has had jobs, and no result.
+struct PendingResult {
+    started_at: Timestamp,
+    /// When `opened_bytes` last grew.
+    advanced_at: Timestamp,
+    opened_bytes: u64,
 }
 
 /// The time since enough parties have had the installed release.
@@ -68,7 +97,7 @@ pub struct Coordinator {
     roster: Roster,
     /// `None` for a party that only an earlier or a later epoch has.
     signer: Option<(PartyId, Arc<Identity>)>,
-    format_version: u32,
+    format_versions: FormatVersions,
     record: Option<ReleaseRecord>,
     report: Report,
     /// The releases that the party can run, in ascending order.
@@ -78,11 +107,12 @@ pub struct Coordinator {
     /// The start of the last check that has ended, or `None` if the installed executable runs.
     checked_at: Option<Timestamp>,
     peers: BTreeMap<PartyId, Peer>,
-    /// Each operator's last request, with its expiry.
+    /// Each operator's last request, with its time.
     requests: BTreeMap<MemberId, (ActivationRequest, Timestamp)>,
     due_activation: Option<DueActivation>,
     ready_since: Option<Timestamp>,
     stalled_since: Option<Timestamp>,
+    pending_result: Option<PendingResult>,
     /// Whether all peers need the report, or all their reports are needed.
     is_round_due: bool,
     round_started_at: Timestamp,
@@ -91,19 +121,19 @@ pub struct Coordinator {
 }
 
 impl Coordinator {
-    /// Starts from the stored `record`. The process has the release and the storage format of `own_versions`.
+    /// Starts from the stored `record`. The process has the release and the storage formats of the pair.
     /// If `is_launched`, another executable is the installed one, and needs a check.
     pub fn new(
         roster: Roster,
         record: Option<ReleaseRecord>,
-        (running_release, format_version): (Release, u32),
+        (running_release, format_versions): (Release, FormatVersions),
         available: Vec<Release>,
         is_launched: bool,
     ) -> Self {
         let mut coordinator = Self {
             roster,
             signer: None,
-            format_version,
+            format_versions,
             is_round_due: (record.as_ref()).is_some_and(|record| record.decision.trial.is_some()),
             record: None,
             report: Report::new(running_release),
@@ -115,6 +145,7 @@ impl Coordinator {
             due_activation: None,
             ready_since: None,
             stalled_since: None,
+            pending_result: None,
             round_started_at: Timestamp::default(),
             polled_at: Timestamp::default(),
             poll_count: 0,
@@ -198,9 +229,9 @@ impl Coordinator {
         member: MemberId,
         request: ActivationRequest,
     ) {
-        self.is_round_due |= self.requests.is_empty();
-        self.requests
-            .insert(member, (request, now + REFRESH_INTERVAL));
+        let is_first = self.iter_current_requests(now).next().is_none();
+        self.is_round_due |= is_first;
+        self.requests.insert(member, (request, now));
     }
 
     /// Applies the report of `party`, or with `None` a failed exchange.
@@ -244,10 +275,11 @@ impl Coordinator {
         let is_stalled =
             !condition.is_ready && self.count_reachable_parties(|_| true) >= quorum_size;
         self.report.is_ready = condition.is_ready;
+        let is_hanging = self.update_pending_result(now, condition);
         self.report.is_stable = has_lasted(&mut self.ready_since, condition.is_ready, now)
-            && (condition.has_finished_job || !condition.has_running_job);
+            && self.pending_result.is_none();
         let is_stalled = has_lasted(&mut self.stalled_since, is_stalled, now);
-        self.requests.retain(|_, (_, expiry)| now < *expiry);
+        (self.requests).retain(|_, (_, time)| now - *time < CONSENT_LIFETIME);
         self.update_record();
         let Some(decision) = self.report.decision.clone() else {
             return;
@@ -261,7 +293,7 @@ impl Coordinator {
             is_proven: report.is_stable
                 && *self.select_release() == report.running_release
                 && (condition.has_finished_job || has_later_release),
-            is_stalled,
+            is_stalled: is_stalled || (is_hanging && decision.get_active_trial().is_some()),
             has_final_quorum: self
                 .count_reachable_parties(|report| report.running_release == decision.final_release)
                 >= quorum_size,
@@ -293,9 +325,8 @@ impl Coordinator {
             return peers;
         }
         let interval = match &report.decision {
-            _ if !report.is_ready || report.proposal.is_some() || !self.requests.is_empty() => {
-                POLL_INTERVAL
-            }
+            _ if !report.is_ready || report.proposal.is_some() => POLL_INTERVAL,
+            _ if self.iter_current_requests(now).next().is_some() => POLL_INTERVAL,
             None => POLL_INTERVAL,
             Some(decision) if decision.final_release != report.installed_release => {
                 REFRESH_INTERVAL
@@ -309,6 +340,34 @@ impl Coordinator {
         self.poll_count += 1;
         let index = self.poll_count + own_party.map_or(0, PartyId::to_index);
         peers.iter().nth(index % peers.len()).into_iter().collect()
+    }
+
+    /// Yields the requests whose commands are running.
+    fn iter_current_requests(&self, now: Timestamp) -> impl Iterator<Item = &ActivationRequest> {
+        (self.requests.values())
+            .filter_map(move |(request, time)| (now - *time < REFRESH_INTERVAL).then_some(request))
+    }
+
+    /// Returns whether the jobs of this process hang or fail, although it is ready.
+    fn update_pending_result(&mut self, now: Timestamp, condition: PartyCondition) -> bool {
+        let (opened_bytes, has_job) = (
+            condition.opened_bytes,
+            condition.has_running_job || condition.has_stopped_attempt,
+        );
+        if !condition.is_ready || !has_job || condition.has_finished_job {
+            self.pending_result = None;
+            return false;
+        }
+        let pending = self.pending_result.get_or_insert(PendingResult {
+            started_at: now,
+            advanced_at: now,
+            opened_bytes,
+        });
+        if pending.opened_bytes != opened_bytes {
+            (pending.advanced_at, pending.opened_bytes) = (now, opened_bytes);
+        }
+        now - pending.advanced_at >= PROGRESS_TIMEOUT
+            || now - pending.started_at >= FIRST_RESULT_TIMEOUT
     }
 
     /// Returns the number of reachable parties, including this one, whose report `is_counted`.
@@ -333,8 +392,8 @@ impl Coordinator {
     }
 
     fn adopt_decision(&mut self, decision: Decision, certificate: Option<Certificate>) {
-        let format_version =
-            (self.record.as_ref()).map_or(self.format_version, |record| record.format_version);
+        let format_version = (self.record.as_ref())
+            .map_or(self.format_versions.written, |record| record.format_version);
         self.set_record(ReleaseRecord {
             cluster: self.roster.get_first_fingerprint().0,
             decision,
@@ -346,12 +405,13 @@ impl Coordinator {
             self.report.proposal,
             self.due_activation,
             self.stalled_since,
-        ) = (None, None, None);
+            self.pending_result,
+        ) = (None, None, None, None);
     }
 
     fn set_record(&mut self, mut record: ReleaseRecord) {
         if record.decision.final_release == self.report.running_release {
-            record.format_version = self.format_version;
+            record.format_version = self.format_versions.own;
         }
         self.report.is_activation_due = false;
         self.report.decision = Some(record.decision.clone());
@@ -393,22 +453,44 @@ impl Coordinator {
     }
 
     /// Returns whether every party has installed this party's release, or enough for an operator's request.
-    fn has_enough_installations(&self, decision: &Decision) -> bool {
+    fn has_enough_installations(&mut self, now: Timestamp, decision: &Decision) -> bool {
+        self.report.missing_request_count = 0;
         let release = &self.report.installed_release;
         if *release <= decision.final_release || decision.get_active_trial().is_some() {
             return false;
         }
         let has_release = |report: &Report| report.installed_release == *release;
         let peers = self.peers.values().filter(|peer| has_release(&peer.report));
-        let is_requested = self.requests.values().any(|(request, _)| {
-            let quorum_size = self.roster.get_parameters().get_quorum_size();
-            (&request.release, request.trial_number) == (release, decision.get_next_trial_number())
-                && self.count_reachable_parties(|report| report.is_ready && has_release(report))
-                    >= quorum_size.saturating_add(request.min_slack)
-        });
-        is_requested
-            || (peers.count() + 1 == self.roster.get_parties().len()
-                && decision.get_failed_release() != Some(release))
+        let has_failed = decision.get_failed_release() == Some(release);
+        if peers.count() + 1 == self.roster.get_parties().len() && !has_failed {
+            return true;
+        }
+        let (parameters, trial_number) = (
+            self.roster.get_parameters(),
+            decision.get_next_trial_number(),
+        );
+        let count = self.count_reachable_parties(|report| report.is_ready && has_release(report));
+        let is_met = |request: &ActivationRequest| {
+            (&request.release, request.trial_number) == (release, trial_number)
+                && count
+                    >= parameters
+                        .get_quorum_size()
+                        .saturating_add(request.min_slack)
+        };
+        if !self.iter_current_requests(now).any(is_met) {
+            return false;
+        }
+        let removes_slack = count == parameters.get_quorum_size()
+            && self.count_reachable_parties(|report| !has_release(report)) > 0;
+        if removes_slack || (has_failed && trial_number > MAX_UNCONFIRMED_TRIAL_NUMBER) {
+            let requests = self
+                .requests
+                .values()
+                .filter(|(request, _)| is_met(request));
+            self.report.missing_request_count =
+                (parameters.threshold + 1).saturating_sub(requests.count());
+        }
+        self.report.missing_request_count == 0
     }
 
     /// Returns [`Observation::due_release`].
@@ -418,7 +500,7 @@ impl Coordinator {
         decision: &Decision,
         condition: PartyCondition,
     ) -> Option<Release> {
-        let is_due = self.has_enough_installations(decision);
+        let is_due = self.has_enough_installations(now, decision);
         self.is_round_due |=
             std::mem::replace(&mut self.report.is_activation_due, is_due) != is_due;
         // A party may not reach all others, and forgets the stopped ones at its restart.

@@ -36,7 +36,7 @@ pub struct Observation<R> {
     pub due_release: Option<R>,
     /// Whether the running release has worked with a quorum.
     pub is_proven: bool,
-    /// Whether the party lacks a quorum although 2t other parties answer.
+    /// Whether the party lacks a quorum although 2t other parties answer, or the jobs of a trial give no result.
     pub is_stalled: bool,
     /// Whether 2t+1 parties run the final release.
     pub has_final_quorum: bool,

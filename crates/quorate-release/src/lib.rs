@@ -8,7 +8,7 @@ mod decision;
 mod message;
 mod stamp;
 
-pub use coordinator::{Coordinator, PartyCondition};
+pub use coordinator::{Coordinator, FormatVersions, PartyCondition};
 pub use decision::{Decision, Observation, Trial};
 pub use message::{ActivationRequest, Certificate, ReleaseRecord, Report, Request, Vote};
 pub use stamp::{get_own_release, replace_stamp};

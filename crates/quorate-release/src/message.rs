@@ -47,6 +47,8 @@ pub struct Report {
     pub is_stable: bool,
     /// Whether it has itself seen that enough parties have `installed_release`.
     pub is_activation_due: bool,
+    /// How many further members must request an activation that leaves no slack, or that has failed repeatedly.
+    pub missing_request_count: usize,
     /// The greatest decision that it knows.
     pub decision: Option<Decision>,
     /// The proof of `decision`. The release with which a cluster began has none.
@@ -65,6 +67,7 @@ impl Report {
             is_ready: false,
             is_stable: false,
             is_activation_due: false,
+            missing_request_count: 0,
             decision: None,
             certificate: None,
             proposal: None,

@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use quorate_math::SharingParameters;
 use quorate_release::{
-    ActivationRequest, Certificate, Coordinator, Decision, PartyCondition, Release, Report, Trial,
+    ActivationRequest, Certificate, Coordinator, Decision, FormatVersions, PartyCondition, Release,
+    Report, Trial,
 };
 use quorate_types::identity::Identity;
 use quorate_types::ids::{MemberId, PartyId};
@@ -66,7 +67,8 @@ impl Cluster {
                 .cloned(),
         );
         let is_launched = available != self.installed[index];
-        let versions = (release.clone(), release.major as u32);
+        let (own, written) = (release.major as u32, FIRST.major as u32);
+        let versions = (release.clone(), FormatVersions { own, written });
         let mut party = Coordinator::new(
             self.roster.clone(),
             record,
@@ -114,6 +116,17 @@ impl Cluster {
             if release != self.parties[index].get_report().running_release {
                 self.parties[index] = self.start_party(index, release);
             }
+        }
+    }
+
+    fn request_activation(&mut self, member: u16, trial_number: u32) {
+        for party in &mut self.parties {
+            let request = ActivationRequest {
+                release: NEXT,
+                trial_number,
+                min_slack: 0,
+            };
+            party.handle_activation(self.now, MemberId(member), request);
         }
     }
 
@@ -210,7 +223,10 @@ fn a_release_that_finishes_no_job_is_not_final_and_banks_can_go_back() {
     cluster.install_releases(0..4, &[FIRST, NEXT]);
     cluster.run_for_seconds(10);
     cluster.install_releases(0..4, &[FIRST, NEXT, Release::new(3, 0, 0)]);
-    cluster.run_for_seconds(100);
+    for _ in 0..10 {
+        cluster.condition.opened_bytes += 1;
+        cluster.run_for_seconds(10);
+    }
     assert_eq!(cluster.list_running_releases(), [NEXT; 4]);
     assert!(!cluster.parties[0].get_report().is_stable);
     cluster.install_releases(0..3, &[FIRST]);
@@ -242,7 +258,7 @@ fn a_vote_outlasts_another_members_request_and_ends_with_missing_data() {
     cluster.install_releases(0..3, &[FIRST, NEXT]);
     for is_complete in [true, false] {
         cluster.condition.is_complete = is_complete;
-        for (member, min_slack) in [(MemberId(0), 0), (MemberId(1), 9)] {
+        for (member, min_slack) in [(MemberId(0), 0), (MemberId(2), 0), (MemberId(1), 9)] {
             let request = ActivationRequest {
                 release: NEXT,
                 trial_number: 1,
@@ -287,7 +303,9 @@ fn a_request_needs_its_slack_and_without_a_certificate_pauses_jobs_once() {
                 trial_number: 1,
                 min_slack,
             };
-            cluster.parties[0].handle_activation(cluster.now, MemberId(0), request);
+            for member in [MemberId(0), MemberId(1)] {
+                cluster.parties[0].handle_activation(cluster.now, member, request.clone());
+            }
             cluster.run_for_seconds(1);
             cluster.count_draining_parties() > 0
         };
@@ -309,6 +327,87 @@ fn a_release_without_a_quorum_fails_and_is_not_activated_again() {
     cluster.condition.is_ready = true;
     cluster.run_for_seconds(100);
     assert_eq!(cluster.list_running_releases(), [FIRST; 4]);
+}
+
+#[test]
+fn a_release_whose_jobs_hang_repeat_or_fail_is_replaced_by_the_previous_one() {
+    for (has_running_job, opened_bytes_per_step, timeout_seconds) in
+        [(true, 0, 60), (true, 1, 900), (false, 0, 60)]
+    {
+        let mut cluster = Cluster::new();
+        cluster.install_releases(0..4, &[FIRST, NEXT]);
+        cluster.run_for_seconds(100);
+        cluster.condition.has_running_job = has_running_job;
+        cluster.condition.has_stopped_attempt = !has_running_job;
+        for _ in 0..timeout_seconds / 5 - 1 {
+            cluster.condition.opened_bytes += opened_bytes_per_step;
+            cluster.run_for_seconds(5);
+        }
+        assert_eq!(cluster.list_running_releases(), [NEXT; 4]);
+        cluster.run_for_seconds(10);
+        assert_eq!(cluster.list_running_releases(), [FIRST; 4]);
+        // The same jobs do not make the parties leave the previous release.
+        cluster.run_for_seconds(1000);
+        assert_eq!(cluster.list_running_releases(), [FIRST; 4]);
+    }
+}
+
+#[test]
+fn only_more_than_t_members_can_give_up_the_slack() {
+    let mut cluster = Cluster::new();
+    cluster.install_releases(0..3, &[FIRST, NEXT]);
+    for _ in 0..20 {
+        cluster.request_activation(0, 1);
+        cluster.run_for_seconds(1);
+        assert_eq!(cluster.count_draining_parties(), 0);
+    }
+    assert_eq!(cluster.parties[1].get_report().missing_request_count, 1);
+    cluster.run_for_seconds(3600);
+    cluster.request_activation(1, 1);
+    cluster.run_for_seconds(4);
+    assert_eq!(cluster.list_running_releases(), [NEXT, NEXT, NEXT, FIRST]);
+}
+
+#[test]
+fn one_member_can_activate_without_a_party_that_is_gone() {
+    let mut cluster = Cluster::new();
+    cluster.stopped_index = Some(3);
+    cluster.install_releases(0..3, &[FIRST, NEXT]);
+    cluster.request_activation(0, 1);
+    cluster.run_for_seconds(4);
+    assert_eq!(cluster.list_running_releases(), [NEXT, NEXT, NEXT, FIRST]);
+}
+
+#[test]
+fn one_member_can_repeat_a_failed_trial_only_once() {
+    let mut cluster = Cluster::new();
+    cluster.install_releases(0..4, &[FIRST, NEXT]);
+    cluster.run_for_seconds(5);
+    for (member, trial_number, expected) in [(0, 2, NEXT), (0, 3, FIRST), (1, 3, NEXT)] {
+        cluster.condition.is_ready = false;
+        cluster.run_for_seconds(35);
+        cluster.condition.is_ready = true;
+        cluster.run_for_seconds(10);
+        cluster.request_activation(member, trial_number);
+        cluster.run_for_seconds(4);
+        assert_eq!(cluster.list_running_releases(), vec![expected; 4]);
+    }
+}
+
+#[test]
+fn a_party_that_joins_during_a_trial_keeps_the_format_that_it_has_written() {
+    let mut cluster = Cluster::new();
+    cluster.install_releases(0..4, &[FIRST, NEXT]);
+    cluster.run_for_seconds(10);
+    cluster.parties.pop();
+    cluster.installed[3] = vec![NEXT];
+    let party = cluster.start_party(3, NEXT);
+    cluster.parties.push(party);
+    cluster.run_for_seconds(5);
+    let format_version = cluster.parties[3]
+        .get_record()
+        .map(|record| record.format_version);
+    assert_eq!(format_version, Some(1));
 }
 
 #[test]
@@ -353,6 +452,7 @@ fn a_report_matches_the_snapshot_and_tolerates_added_fields() -> serde_json::Res
         "is_ready": true,
         "is_stable": false,
         "is_activation_due": false,
+        "missing_request_count": 0,
         "decision": decision,
         "certificate": {"decision": decision, "epoch_version": 0, "votes": votes},
         "proposal": null,

@@ -312,14 +312,14 @@ fn a_release_that_crashes_everywhere_strands_no_data() {
 }
 
 #[test]
-#[ignore = "exhaustive"]
-fn exhaustive_one_upgrade_survives_two_faults() {
+#[ignore = "second tier"]
+fn one_upgrade_survives_two_faults() {
     check_model(RULES);
 }
 
 #[test]
-#[ignore = "exhaustive"]
-fn exhaustive_two_upgrades_overlap() {
+#[ignore = "second tier"]
+fn two_upgrades_overlap() {
     for crashing_release in [None, Some(1), Some(2)] {
         check_model(UpgradeModel {
             last_release: 2,

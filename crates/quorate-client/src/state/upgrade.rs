@@ -30,6 +30,9 @@ pub struct UpgradeStatus {
     /// The number that the next activation gets.
     #[serde(skip)]
     pub next_trial_number: u32,
+    /// How many further members must make the request that was passed, according to more than t parties.
+    #[serde(skip)]
+    pub missing_request_count: usize,
 }
 
 /// The releases of one party. They are `None` if it has not answered.
@@ -79,6 +82,13 @@ impl UpgradeStatus {
             }
         }
         let reports = || answers.iter().flatten();
+        let mut missing_counts =
+            Vec::from_iter(reports().map(|report| report.missing_request_count));
+        missing_counts.sort_unstable();
+        let missing_count = missing_counts
+            .iter()
+            .rev()
+            .nth(roster.get_parameters().threshold);
         let certificates = reports().filter_map(|report| report.certificate.as_ref());
         let mut certificates = Vec::from_iter(certificates);
         certificates.sort_by_key(|certificate| &certificate.decision);
@@ -107,6 +117,7 @@ impl UpgradeStatus {
             final_release: decision.map(|decision| decision.final_release.clone()),
             failed_release: decision.and_then(Decision::get_failed_release).cloned(),
             next_trial_number: decision.map_or(1, Decision::get_next_trial_number),
+            missing_request_count: missing_count.copied().unwrap_or(0),
             quorum_size,
             parties: parties.collect(),
         })

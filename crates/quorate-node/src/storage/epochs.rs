@@ -108,8 +108,17 @@ impl StorageConfig {
     }
 
     /// Keeps all stores of the process readable by the release with `format_version`.
-    pub(crate) fn limit_written_format(format_version: u32) {
-        frame::WRITTEN_VERSION.fetch_min(format_version, Ordering::Relaxed);
+    pub(crate) fn set_written_format(format_version: u32) {
+        frame::WRITTEN_VERSION.store(format_version, Ordering::Relaxed);
+    }
+
+    pub(crate) fn get_written_format() -> u32 {
+        frame::get_written_version()
+    }
+
+    /// Returns the format of the state file, unless that is missing or corrupted.
+    pub(crate) fn read_stored_format(&self) -> Result<Option<u32>, StorageError> {
+        state_slots::read_format_version(&self.state_file)
     }
 
     /// Returns the chain format of the release that has last written the state file, or 0 if that has no chain file.

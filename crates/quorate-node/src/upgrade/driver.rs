@@ -6,7 +6,8 @@ use std::sync::Arc;
 
 use quorate_protocol::host::Host;
 use quorate_release::{
-    Coordinator, PartyCondition, Release, ReleaseRecord, Report, Request, get_own_release,
+    Coordinator, FormatVersions, PartyCondition, Release, ReleaseRecord, Report, Request,
+    get_own_release,
 };
 use quorate_transport::membership::MemberFiles;
 use quorate_transport::{Listener, ReleaseDialer, ReleaseServer, TransportError};
@@ -40,6 +41,8 @@ struct Endpoints {
 
 pub(crate) struct UpgradeDriver {
     coordinator: Coordinator,
+    /// That of the last tick.
+    condition: PartyCondition,
     launcher: Launcher,
     config_path: PathBuf,
     record_path: PathBuf,
@@ -65,12 +68,19 @@ impl UpgradeDriver {
         let coordinator = Coordinator::new(
             roster.clone(),
             record.clone(),
-            (own_release.clone(), FORMAT_VERSION),
+            (
+                own_release.clone(),
+                FormatVersions {
+                    own: FORMAT_VERSION,
+                    written: StorageConfig::get_written_format(),
+                },
+            ),
             launcher.list_releases(own_release),
             launcher.is_separate,
         );
         let driver = Self {
             coordinator,
+            condition: PartyCondition::default(),
             launcher,
             config_path: config_path.to_owned(),
             record_path: build_record_path(&storage.state_file),
@@ -168,6 +178,8 @@ impl UpgradeDriver {
                     });
                 if let Some(activation) = request.activation.filter(|_| is_operator) {
                     self.coordinator.handle_activation(now, member, activation);
+                    // The answer says how many requests are missing, counting this one.
+                    self.coordinator.handle_tick(now, self.condition);
                 }
                 if let Some((party, report)) = party.zip(request.report) {
                     self.coordinator.handle_report(party, Some(report));
@@ -226,8 +238,11 @@ impl UpgradeDriver {
                     && party.check_stored_data(now),
                 has_running_job: statistics.engine.running_job_count > 0,
                 has_finished_job: statistics.engine.finished_job_count > 0,
+                has_stopped_attempt: statistics.engine.stopped_attempt_count > 0,
+                opened_bytes: statistics.engine.opened_bytes,
             };
         }
+        self.condition = condition;
         self.coordinator.handle_tick(now, condition);
         let report = self.get_report();
         for party in host.iter_parties_mut() {

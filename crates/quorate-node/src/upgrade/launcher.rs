@@ -117,6 +117,20 @@ pub fn check_party(config_path: &Path) -> Result<(), NodeError> {
         .verify_formats(chain.get_roster(), name.as_deref())?)
 }
 
+fn find_record_path(config_path: &Path) -> Result<PathBuf, ConfigError> {
+    let config: LauncherConfig = read_toml_file(config_path)?;
+    let state_file = (config.storage.and_then(|storage| storage.state_file))
+        .unwrap_or(StorageConfig::default().state_file);
+    Ok(build_record_path(&config_path.with_file_name(state_file)))
+}
+
+/// Returns whether the party of `config_path` has this release on trial, so that further starts select the previous one.
+pub fn is_on_trial(config_path: &Path) -> bool {
+    let record = (find_record_path(config_path).ok()).and_then(|path| read_record(&path));
+    let trial = (record.as_ref()).and_then(|record| record.decision.get_active_trial());
+    trial.is_some_and(|trial| trial.release == *get_own_release())
+}
+
 /// Returns the command that must replace this process, if the party of `config_path` runs an earlier release.
 /// If `is_run`, the command runs the party, which counts as a start of a trial.
 pub fn select_executable(config_path: &Path, is_run: bool) -> Result<Option<Command>, NodeError> {
@@ -134,10 +148,7 @@ pub fn select_executable(config_path: &Path, is_run: bool) -> Result<Option<Comm
     if earlier_releases.is_empty() {
         return Ok(None);
     }
-    let config: LauncherConfig = read_toml_file(config_path)?;
-    let state_file = (config.storage.and_then(|storage| storage.state_file))
-        .unwrap_or(StorageConfig::default().state_file);
-    let record_path = build_record_path(&config_path.with_file_name(state_file));
+    let record_path = find_record_path(config_path)?;
     let build_path = |release| build_executable_path(&launcher.path, release);
     let release = match read_record(&record_path) {
         Some(mut record) => {

@@ -41,6 +41,13 @@ pub struct NoQuorumError {
     pub quorum_size: usize,
 }
 
+/// The parties keep the request, and activate the release once this number of further members have made it.
+#[derive(Debug, thiserror::Error)]
+#[error(
+    "the activation would leave no slack, or has failed twice, so {0} further members must run this command within a day"
+)]
+pub struct UnconfirmedActivationError(pub usize);
+
 /// The input is saved, so the status of a refusal would be wrong.
 #[derive(Debug, thiserror::Error)]
 #[error("the input is saved, but its receipt is not; repeat the command to write it: {0}")]
@@ -82,6 +89,7 @@ pub fn get_exit_status(error: &anyhow::Error) -> u8 {
     }
     if error.is::<NoQuorumError>()
         || error.is::<NoOldQuorumError>()
+        || error.is::<UnconfirmedActivationError>()
         || error.is::<UnsavedReceiptError>()
     {
         return TIMEOUT;

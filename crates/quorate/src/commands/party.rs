@@ -7,7 +7,9 @@ use std::process::Command;
 use std::time::Duration;
 
 use quorate_math::allocator::Allocator;
-use quorate_node::{accept_data_loss, bootstrap_party, check_party, select_executable};
+use quorate_node::{
+    accept_data_loss, bootstrap_party, check_party, is_on_trial, select_executable,
+};
 
 use super::connection::run_future;
 use super::output::{flush_logs, print_progress, print_result};
@@ -95,7 +97,13 @@ impl PartyCommand {
                     std::process::exit(0)
                 })?;
         }
-        replace_process(quorate_node::run_party(config_path)?)
+        match quorate_node::run_party(config_path) {
+            // A supervisor does not restart after the status of a configuration error.
+            Err(error) if is_on_trial(config_path) => {
+                anyhow::bail!("the release on trial cannot run: {error}")
+            }
+            outcome => replace_process(outcome?),
+        }
     }
 }
 

@@ -8,7 +8,7 @@ use quorate_release::{ActivationRequest, Release};
 use quorate_transport::membership::Membership;
 
 use super::connection::{ConnectionOptions, run_future};
-use super::exit_status::NoQuorumError;
+use super::exit_status::{NoQuorumError, UnconfirmedActivationError};
 use super::output::{print_progress, print_result};
 use super::table::format_table;
 
@@ -132,6 +132,8 @@ impl Cluster<'_> {
             (None, Some(release)) => release.clone(),
             (None, None) => bail!("no party knows the active release yet"),
         };
+        // That count is about another member's request.
+        status.missing_request_count = 0;
         while status.active_release.as_ref() != Some(&release)
             || (wait && !status.has_quorum(&release))
         {
@@ -140,7 +142,11 @@ impl Cluster<'_> {
                 !(is_current_trial && status.failed_release.as_ref() == Some(&release)),
                 "release {release} has failed, and the parties have returned to the previous one"
             );
-            if self.compute_remaining_time() <= POLL_INTERVAL {
+            let is_last_poll = self.compute_remaining_time() <= POLL_INTERVAL;
+            if status.missing_request_count > 0 && (!wait || is_last_poll) {
+                return Err(UnconfirmedActivationError(status.missing_request_count).into());
+            }
+            if is_last_poll {
                 return Err(ClientError::LocalTimeout(
                     "waiting for the activation, which needs a quorum without missing blobs, a final active release and no change of the parties. It may still take effect",
                 ).into());

@@ -62,6 +62,13 @@ fn wait_until_running(
     }
 }
 
+/// The risk desk and `bank-01` are t+1 members.
+fn activate_without_slack(cluster: &TestCluster) {
+    let outcome = cluster.run_as(RISK_DESK, "upgrade activate --min-slack 0");
+    outcome.expect_error(3, "1 further members");
+    (cluster.run_as("bank-01", "upgrade activate --min-slack 0 --wait")).expect_success();
+}
+
 fn run_job(cluster: &TestCluster, id: &str) {
     (cluster
         .create_generated_job(id, 300, "")
@@ -121,9 +128,7 @@ fn a_party_that_misses_two_activations_or_restores_its_files_follows() {
     cluster
         .run_as("bank-01", "cluster status --min-slack 1 --wait")
         .expect_success();
-    cluster
-        .run_as(RISK_DESK, "upgrade activate --min-slack 0 --wait")
-        .expect_success();
+    activate_without_slack(&cluster);
     let remedy = format!(
         "release {} is active, and this party runs {}",
         build_release(1),
@@ -184,8 +189,10 @@ fn a_release_that_fails_its_check_is_not_signed_for_and_a_bank_can_go_back() {
     cluster
         .upgrade_party(to_party(4), &path, crate::command::TIMEOUT)
         .unwrap();
-    let outcome = cluster.run_as(RISK_DESK, "upgrade activate --min-slack 0 --timeout 10s");
-    assert_ne!(outcome.exit_status, Some(0));
+    for member in ["bank-01", RISK_DESK] {
+        let outcome = cluster.run_as(member, "upgrade activate --min-slack 0 --timeout 10s");
+        assert_ne!(outcome.exit_status, Some(0));
+    }
     wait_until("bank 2 reports the failure", || {
         cluster.get_metric(2, "has_installation_error") == 1.0
     });
@@ -235,6 +242,30 @@ fn the_parties_return_from_a_release_that_crashes_everywhere() {
         .run_as(RISK_DESK, "upgrade activate --wait")
         .expect_success();
     wait_until_running(&cluster, 1..=4, &build_release(1));
+}
+
+#[test]
+#[ignore = "second tier"]
+fn a_release_on_trial_that_refuses_the_configuration_is_started_again() {
+    let cluster = TestCluster::start_cluster("--parties 4");
+    write_release(&cluster, 1);
+    upgrade_banks(&cluster, 1..=4, 1);
+    wait_until_running(&cluster, 1..=4, &build_release(1));
+    cluster.kill_banks([1]);
+    let path = cluster.get_party_config_path(to_party(1));
+    let text = fs::read_to_string(&path).unwrap();
+    fs::write(&path, format!("unknown_key = 1\n{text}")).unwrap();
+    let run_party = || {
+        let mut command = Command::new(cluster.find_executable(to_party(1)));
+        let output = command
+            .args(["party", "run", "--config"])
+            .arg(&path)
+            .output();
+        output.unwrap().status.code()
+    };
+    // The shipped unit restarts after status 1. Only the previous release gives the status of a configuration error.
+    let statuses = [(); 3].map(|()| run_party());
+    assert_eq!(statuses, [1, 1, 2].map(Some));
 }
 
 #[test]
