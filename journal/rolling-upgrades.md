@@ -101,7 +101,16 @@ With the real second build, 0.6.0 still passed `party check` on the data during 
 6. `upgrade status` is not in the HTTP API or in Python, which have the releases only in the cluster's status.
 7. A SIGTERM in the milliseconds between the end of the event loop and `exec` is lost, and `party.pid` is unlocked during the launch.
 8. A certificate of any epoch counts, so that a party that has missed changes can follow. Signing the current decision again in each epoch would let parties refuse those of retired keys.
-9. A model-labelled review found three faults that are fixed and tested: a release that finished no job became final once a fix was installed, a party that could not verify a trial took it as final, and a vote outlasted lost data. These remain:
-   - A release that hangs in every job does not fail by itself, since no timeout tells that from a long job.
-   - One member can force an activation without slack, and repeat a failed trial. Requiring t+1 members needs requests that last longer than a command.
-   - A party that joins during a trial with only that release writes its format, and cannot return. The model gives it the final release's format, and has crashes only at the start.
+9. A release that deadlocks casts no vote, and one that saves no input has no job that could hang. Banks must go back by hand.
+
+## Faults that reviews found
+
+Two model-labelled reviews found these, and each has a test.
+
+| fault | fix | rejected |
+| --- | --- | --- |
+| A release that finished no job became final once a fix was installed, a party that could not verify a trial took it as final, and a vote outlasted lost data. | Each condition is checked. | |
+| A release whose jobs hung or failed stayed on trial. | Before its first result, a party votes for the failure after 60 s without an opened value, or after 15 minutes. A wrong vote costs only a further switch, and the model already lets it occur at any time. | One timeout: a job of 5,000,000 rows takes over a minute, and a livelock opens values forever. |
+| One member could activate with a slack of 0, and repeat a failed trial without end. | Those need t+1 members. A party remembers a request for a day, and acts only while a command runs. One member still suffices if the parties without the release are gone anyway. | t+1 members for every activation, which the common case of one late bank does not warrant. A minimum in each `party.toml`, which four parties could never meet with one absent. |
+| A party that joined during a trial with only that release wrote its format, and lost its store if the trial failed. So did one that had lost all its files. | Without a record, a party writes the format that it has, or else format 5. Only a bootstrap starts with the release's own. | Asking the peers first, which delays every start. Forbidding changes during a trial, which can last until the next job. |
+| A release that passed `party check` and then refused the configuration exited with status 2. The unit does not restart after that, so the third start never came. | A release on trial exits 1. | |

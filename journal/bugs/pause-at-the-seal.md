@@ -24,4 +24,5 @@ took the quorum 4 s later, for 10 s. Two report sets took 21 s, among four slow 
 | Seal only while no job is nearly due. | Under continuous load there is no such time, and a last input is unpredictable. |
 | Let every job end in the epoch that created it, and use both epochs at once. | This would remove the pause, but replaces the handover, and series still have to move. |
 
-Until then, CI's short `chaos` cannot set `--change-parties`: its jobs of 0.5 s become due every few seconds.
+Until then, CI's second `chaos` run changes the parties with `--expect-seal-pause`. That accepts a miss of P3 only if the job has its result, exceeds its limit by at most 10 s,
+and was running at a seal or became due within 10 s after it. The run takes about 100 s, of which 40 are references, and uses 1.5 cores, so it runs beside the first one. Seeds 1 to 4 passed on an idle machine, each with two changes and no miss.
