@@ -163,5 +163,6 @@ One file per design decision: the problem, the options, their measurements and w
 - [Do the regression tests fail on release 0.1.0?](regression-tests.md)
 - [Fault tests that had been loosened](strict-tests.md)
 - [The manual's exceptions to the promises](exceptions.md)
+- [Following the shortened manual](manual.md)
 - [Limits that remain, and whether they must](open-limits.md)
 - [What the fixes after 0.4.0 cost](cost-of-fixes.md)
