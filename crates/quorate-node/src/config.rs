@@ -30,7 +30,8 @@ pub struct NodeConfig {
     pub pid_file: Option<PathBuf>,
     /// Threads for arithmetic. The default is the number of cores.
     pub compute_thread_count: Option<NonZeroUsize>,
-    /// Threads for sockets and TLS. With the default of 1, they share the thread of the event loop.
+    /// Threads for sockets and TLS. With 1, they share the thread of the event loop. The default is 2 above 100 banks
+    /// and from 4 cores on, and otherwise 1.
     pub io_thread_count: Option<NonZeroUsize>,
     /// The identity key and the roster.
     pub membership: MembershipConfig,

@@ -51,7 +51,14 @@ pub fn run_party(config_path: &Path) -> Result<Option<Command>, NodeError> {
     let _pid_lock = std::mem::ManuallyDrop::new(pid_lock);
 
     let core_count = std::thread::available_parallelism().map_or(1, NonZeroUsize::get);
-    let runtime = build_runtime(config.io_thread_count.map_or(1, NonZeroUsize::get))?;
+    let has_many_banks = chain.get_roster().get_bank_count() >= MIN_BANK_COUNT_FOR_IO_THREADS;
+    let default_io_thread_count = if has_many_banks && core_count >= 4 {
+        2
+    } else {
+        1
+    };
+    let runtime =
+        build_runtime((config.io_thread_count).map_or(default_io_thread_count, NonZeroUsize::get))?;
     let runtime_context = runtime.enter();
     let (sender, receiver) = mpsc::unbounded_channel();
     let sender = EventSender(sender);
@@ -116,6 +123,9 @@ pub fn run_party(config_path: &Path) -> Result<Option<Command>, NodeError> {
     tracing::info!("stopped");
     Ok(outcome.break_value().flatten())
 }
+
+/// The submissions of this many banks saturate a thread that has both the connections and the event loop.
+const MIN_BANK_COUNT_FOR_IO_THREADS: usize = 101;
 
 /// With an `io_thread_count` of 1, the connections run on the thread of the event loop, so a message
 /// wakes no second thread (`journal/wake-ups.md`).

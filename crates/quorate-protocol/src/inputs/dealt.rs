@@ -165,12 +165,10 @@ impl InputStore for DealtInputs {
         if content.has_unknown_shares(digest) && Digest::from_bytes(data) == digest {
             return self.decode_header(context, content, digest, data);
         }
-        for id in Vec::from_iter(self.readers.keys().copied()) {
-            if let Some(part) = self.get_part(id)
-                && part.correction == Some(digest)
-            {
+        for (id, part, _) in Vec::from_iter(self.iter_owned_parts(digest)) {
+            if let Some(readers) = self.readers.get(&id) {
                 let is_peer = |reader: &Reader| matches!(reader, Reader::Peer(..));
-                if data.len() as u64 > CHUNK_BYTES && self.readers[&id].keys().any(is_peer) {
+                if data.len() as u64 > CHUNK_BYTES && readers.keys().any(is_peer) {
                     self.cache.insert_blob(context.now, digest, data.clone());
                 }
                 self.serve_readers(context, content, id, part, Some(data.clone()));
@@ -189,7 +187,12 @@ impl InputStore for DealtInputs {
         let awaited_parts =
             (self.readers.keys()).filter(|&&id| self.find_job_urgency(id).is_some());
         let mut all_ranks = BTreeMap::from_iter(awaited_parts.map(|id| (id.header, 0)));
-        all_ranks.extend(ranks.iter());
+        // The complete inputs, which can be tens of thousands, need no look.
+        let incomplete_headers = (content.iter_missing_blobs().map(|blob| blob.digest))
+            .filter(|&digest| content.has_unknown_shares(digest))
+            .chain(self.iter_missing_parts(content).map(|(id, ..)| id.header));
+        all_ranks
+            .extend(incomplete_headers.filter_map(|header| Some((header, *ranks.get(&header)?))));
         for (header, rank) in all_ranks {
             if content.has_unknown_shares(header) {
                 content.load_blob(context, header, Urgency::Ahead(rank).to_priority());

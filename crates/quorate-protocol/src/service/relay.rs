@@ -44,6 +44,8 @@ pub(super) struct Relay {
     keys: Arc<MacKeys>,
     /// When each origin with a relay expires.
     relayed_origins: BTreeMap<Origin, Timestamp>,
+    /// Every relayed request is an origin, so they are too many for a scan per tick.
+    next_scan_at: Timestamp,
 }
 
 /// A message between the relay and the party that serves the request.
@@ -134,6 +136,7 @@ impl Relay {
             )),
             roster,
             relayed_origins: BTreeMap::new(),
+            next_scan_at: Timestamp::default(),
         }
     }
 
@@ -208,8 +211,11 @@ impl Relay {
     }
 
     pub(crate) fn take_expired_origins(&mut self, now: Timestamp) -> impl Iterator<Item = Origin> {
-        let expired = (self.relayed_origins).extract_if(.., move |_, time| *time <= now);
-        expired.map(|(origin, _)| origin)
+        let expired = (now >= self.next_scan_at).then(|| {
+            self.next_scan_at = now + RELAYED_REQUEST_LIFETIME / 16;
+            (self.relayed_origins).extract_if(.., move |_, time| *time <= now)
+        });
+        expired.into_iter().flatten().map(|(origin, _)| origin)
     }
 }
 
