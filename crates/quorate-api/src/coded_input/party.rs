@@ -82,6 +82,11 @@ impl Fragment {
         }
     }
 
+    /// Returns the size of the elements and the checksums.
+    pub fn get_size_bytes(&self) -> usize {
+        self.data.len() + self.checksums.len()
+    }
+
     /// Returns whether the fragment is unchanged since its sender has verified it.
     pub fn is_intact(&self) -> bool {
         compute_digest(&self.data, &self.checksums) == self.digest

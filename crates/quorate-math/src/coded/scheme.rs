@@ -2,6 +2,7 @@
 
 use std::borrow::Cow;
 use std::ops::Range;
+use std::sync::OnceLock;
 
 use super::seed_table::list_seed_subsets;
 use super::{BlockLayout, ELEMENT_BYTES, FIELD};
@@ -26,6 +27,8 @@ pub struct CodedScheme {
     parameters: SharingParameters,
     seed_subsets: Vec<Subset>,
     code: ReedSolomon,
+    /// For each party, the weights of the first 2t+1 shares in its own.
+    share_weights: OnceLock<Vec<u64>>,
 }
 
 impl CodedScheme {
@@ -34,6 +37,7 @@ impl CodedScheme {
         Self {
             parameters,
             seed_subsets: list_seed_subsets(parameters),
+            share_weights: OnceLock::new(),
             code: ReedSolomon::with_counts(
                 FIELD,
                 Self::compute_dimension(parameters),
@@ -193,7 +197,17 @@ impl CodedScheme {
 
     /// Returns the tags of the share of `party`, from the `tags` of a header.
     pub fn derive_share_tags(&self, tags: &[u8], party: ShareIndex) -> Vec<u8> {
-        self.interpolate_tags(tags, [FIELD.get_evaluation_point(party)])
+        let weights = self.share_weights.get_or_init(|| {
+            let points = iter_points(0..self.parameters.party_count);
+            compute_interpolation_matrix(FIELD, &self.list_first_quorum(), points)
+        });
+        let (count, shares) = (
+            self.parameters.get_quorum_size(),
+            self.list_share_tags(tags),
+        );
+        let mut output = vec![0; shares[0].len()];
+        FIELD.write_combination(&mut output, &weights[party.0 * count..][..count], &shares);
+        output
     }
 
     /// Returns the tags of the shares of the first 2t+1 parties, among the `tags` of a header.
@@ -212,7 +226,11 @@ impl CodedScheme {
 
     /// Returns the tags of the input's own blocks, from the `tags` of a header.
     pub fn open_tags(&self, tags: &[u8]) -> Vec<u8> {
-        self.interpolate_tags(tags, iter_lane_points(FIELD, self.count_lanes()))
+        let shares = self.list_share_tags(tags);
+        let mut output = vec![0; self.count_lanes() * shares[0].len()];
+        (self.write_opened_blocks(&index_shares(&shares), &mut output))
+            .expect("the tags have 2t+1 shares of one size");
+        output
     }
 
     /// Returns the piece of each party.
@@ -317,14 +335,11 @@ impl CodedScheme {
         tags.split_at(tags.len() / self.count_tagged_blocks() * self.count_public_blocks())
     }
 
-    fn interpolate_tags(&self, tags: &[u8], targets: impl IntoIterator<Item = u64>) -> Vec<u8> {
-        let (count, share_tags) = (self.parameters.get_quorum_size(), self.split_tags(tags).1);
-        let shares = Vec::from_iter(share_tags.chunks_exact(share_tags.len() / count));
-        let targets = Vec::from_iter(targets);
-        let mut output = vec![0; targets.len() * shares[0].len()];
-        write_values(count, &index_shares(&shares), targets, &mut output)
-            .expect("the tags have 2t+1 shares of one size");
-        output
+    fn list_share_tags<'a>(&self, tags: &'a [u8]) -> Vec<&'a [u8]> {
+        let share_tags = self.split_tags(tags).1;
+        Vec::from_iter(
+            share_tags.chunks_exact(share_tags.len() / self.parameters.get_quorum_size()),
+        )
     }
 }
 

@@ -13,7 +13,7 @@ use quorate_component::peers::timeouts::{ANNOUNCEMENT_LIFETIME, HOLDER_QUERY_INT
 use quorate_component::retry::Backoff;
 use quorate_transfer::content::Urgency;
 use quorate_types::ids::{Digest, PartyId, PartySet};
-use quorate_types::time::Timestamp;
+use quorate_types::time::{Timestamp, scale_timeout};
 
 use super::algebra::{Verdict, open_checks};
 use super::download::{Download, ResharedVector};
@@ -37,6 +37,8 @@ pub(super) struct View {
     pub avoider_counts: Vec<usize>,
     /// The timeout of a step.
     pub timeout: Duration,
+    /// See [`super::Resharing::load_scale`].
+    pub load_scale: usize,
 }
 
 /// One party's work on one item.
@@ -62,6 +64,11 @@ pub(super) struct Attempt {
     first_query_at: Option<Timestamp>,
     next_query_at: Timestamp,
     next_announcement_at: Timestamp,
+}
+
+/// Scales `interval` to `party_count` parties, up to the longest one, after which the receivers drop a query.
+pub(crate) fn scale_query_interval(interval: Duration, party_count: usize) -> Duration {
+    scale_timeout(interval, party_count).min(*HOLDER_QUERY_INTERVALS.end())
 }
 
 impl Attempt {
@@ -150,10 +157,12 @@ impl Attempt {
     }
 
     /// Returns the request for all dealers, if one is due.
-    pub(super) fn poll_query(&mut self, now: Timestamp) -> Option<Request> {
+    pub(super) fn poll_query(&mut self, view: &View) -> Option<Request> {
+        let now = view.now;
         (now >= self.next_query_at && self.get_selected_download().is_none()).then(|| {
             let backoff = Backoff::from_failure_count(self.query_count + 1);
-            self.next_query_at = now + backoff.get_delay(HOLDER_QUERY_INTERVALS);
+            self.next_query_at = now
+                + scale_query_interval(backoff.get_delay(HOLDER_QUERY_INTERVALS), view.load_scale);
             self.query_count += 1;
             self.first_query_at.get_or_insert(now);
             Request::Offer {
@@ -293,9 +302,10 @@ impl Attempt {
     }
 
     /// Returns the announcement if it has changed, or before it expires at the peers.
-    pub(super) fn poll_announcement(&mut self, now: Timestamp) -> Option<Announcement> {
-        let selection = (self.selection).filter(|_| now >= self.next_announcement_at)?;
-        self.next_announcement_at = now + ANNOUNCEMENT_LIFETIME / 3;
+    pub(super) fn poll_announcement(&mut self, view: &View) -> Option<Announcement> {
+        let selection = (self.selection).filter(|_| view.now >= self.next_announcement_at)?;
+        self.next_announcement_at =
+            view.now + scale_timeout(ANNOUNCEMENT_LIFETIME, view.load_scale) / 3;
         let checks = (self.get_selected_download())
             .and_then(|download| download.get_checks().map(Bytes::copy_from_slice));
         Some(Announcement { selection, checks })

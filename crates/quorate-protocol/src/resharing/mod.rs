@@ -15,6 +15,7 @@ mod receiver;
 mod tests;
 
 pub(crate) use self::algebra::compute_twice;
+pub(crate) use self::attempt::scale_query_interval;
 pub(crate) use self::dealer::{Dealer, OldShare};
 pub(crate) use self::download::ResharedVector;
 pub use self::message::{

@@ -11,7 +11,7 @@ use quorate_math::SharingParameters;
 use quorate_transfer::content::Urgency;
 use quorate_types::delivery::{Delivery, TrafficClass};
 use quorate_types::ids::{Digest, PartyId, PartySet};
-use quorate_types::time::Timestamp;
+use quorate_types::time::{Timestamp, scale_timeout};
 
 use super::attempt::{Attempt, PeerAnnouncements, View};
 use super::download::{CombinedChunk, ResharedVector};
@@ -40,6 +40,8 @@ pub(crate) enum ResharingEvent {
 pub(crate) struct Resharing {
     /// The responsive dealers that have sent no status within [`Self::get_timeout`], and may have stopped.
     pub overdue_dealers: PartySet,
+    /// The party count by which the timeouts and the repetitions [scale](scale_timeout).
+    pub load_scale: usize,
     old_parameters: SharingParameters,
     new_threshold: usize,
     attempts: BTreeMap<Item, Attempt>,
@@ -59,6 +61,7 @@ impl Resharing {
     pub(crate) fn new(old_parameters: SharingParameters, new_threshold: usize) -> Self {
         Self {
             overdue_dealers: PartySet::default(),
+            load_scale: 1,
             old_parameters,
             new_threshold,
             attempts: BTreeMap::new(),
@@ -96,7 +99,17 @@ impl Resharing {
 
     /// Returns the current timeout of a request to a dealer.
     pub(crate) fn get_timeout(&self) -> Duration {
-        self.backoff.get_delay(SLOW_DEALER_TIMEOUTS)
+        scale_timeout(
+            self.backoff.get_delay(SLOW_DEALER_TIMEOUTS),
+            self.load_scale,
+        )
+    }
+
+    /// Repeats the announcements, which a peer may have missed.
+    pub(crate) fn handle_peer_returned(&mut self) {
+        self.attempts
+            .values_mut()
+            .for_each(Attempt::record_progress);
     }
 
     pub(crate) fn poll_event(&mut self) -> Option<ResharingEvent> {
@@ -183,6 +196,9 @@ impl Resharing {
         responsive_dealers: PartySet,
     ) -> BTreeMap<PartyId, DealerQuery> {
         self.expire_announcements(context);
+        if self.attempts.is_empty() {
+            return BTreeMap::new();
+        }
         let view = self.build_view(context, responsive_dealers);
         let (mut queries, mut announcements) = (Queries::default(), Vec::new());
         let (no_peers, mut has_timed_out) = (PeerAnnouncements::new(), false);
@@ -198,11 +214,7 @@ impl Resharing {
             suspects = suspects | attempt.take_silent_dealers(&view).unwrap_or_default();
             attempt.update_selection(&view, peers);
             attempt.apply_pushed_pieces(context);
-            announcements.extend(
-                attempt
-                    .poll_announcement(view.now)
-                    .map(|value| (item, value)),
-            );
+            announcements.extend(attempt.poll_announcement(&view).map(|value| (item, value)));
             match attempt.check_share(&view, peers) {
                 Some(Ok(vector)) => (self.events).push_back(ResharingEvent::Reshared(item, vector)),
                 Some(Err(wrong_dealers)) => suspects = suspects | wrong_dealers,
@@ -211,7 +223,7 @@ impl Resharing {
             let expires_at = view.now + LOSS_RETRY_DELAY;
             (self.suspects).extend(suspects.iter().map(|dealer| (dealer, expires_at)));
             if !responsive_dealers.is_empty()
-                && let Some(request) = attempt.poll_query(view.now)
+                && let Some(request) = attempt.poll_query(&view)
             {
                 queries.add_request(
                     responsive_dealers - attempt.list_served_dealers(),
@@ -228,7 +240,8 @@ impl Resharing {
     }
 
     fn expire_announcements(&mut self, context: &Context) {
-        let is_current = |time: Timestamp| context.now - time <= ANNOUNCEMENT_LIFETIME;
+        let lifetime = scale_timeout(ANNOUNCEMENT_LIFETIME, self.load_scale);
+        let is_current = |time: Timestamp| context.now - time <= lifetime;
         (self.avoided_dealers).retain(|_, (time, _)| is_current(*time));
         self.announcements.retain(|_, peers| {
             // The checks of a peer that has stopped are still valid, but it sends no others.
@@ -261,12 +274,14 @@ impl Resharing {
             overdue_dealers: self.overdue_dealers,
             avoider_counts: dealers.iter().map(count_avoiders).collect(),
             timeout: self.get_timeout(),
+            load_scale: self.load_scale,
         }
     }
 
     /// Requests the chunks of the most urgent items that fit into the windows.
     fn request_pieces(&mut self, view: &View, queries: &mut Queries) {
-        let slowdown = view.timeout.div_duration_f64(*SLOW_DEALER_TIMEOUTS.start()) as usize;
+        let slowdown = (self.backoff.get_delay(SLOW_DEALER_TIMEOUTS))
+            .div_duration_f64(*SLOW_DEALER_TIMEOUTS.start()) as usize;
         let window_bytes = WINDOW_BYTES / self.old_parameters.get_quorum_size() / slowdown;
         // Urgencies differ between the parties, so all of them also admit one common item.
         let common_item = (self.attempts.keys().copied()).find(|&item| self.is_progressing(item));

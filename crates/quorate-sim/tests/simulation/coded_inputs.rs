@@ -212,6 +212,23 @@ fn all_spare_parties_stop_during_the_reduction_and_at_most_triple_the_time() -> 
         })
 }
 
+/// With PRSS a party gets 10 symbols and d+1 pieces. Otherwise each of n-t parties gets 9 fragments.
+#[test]
+fn no_fragment_is_sent_twice_and_few_peers_are_asked_for_their_pieces() -> TestResult {
+    run_in_both_modes(|mut simulation, job| {
+        let max_count = if job.submissions.len() == 11 {
+            11 * (10 + 4)
+        } else {
+            7 * 9
+        };
+        let fragment_count = count_fragments(&mut simulation);
+        simulation.start_job(job);
+        finish_with_result(simulation)?;
+        assert!(fragment_count.get() <= max_count, "{fragment_count:?}");
+        Ok(())
+    })
+}
+
 #[test]
 fn the_reports_of_a_set_exchange_their_sum_once() -> TestResult {
     run_in_both_modes(|mut simulation, mut job| {

@@ -82,9 +82,11 @@ impl DealtSums {
         stored: &StoredState,
         random: &mut impl CryptoRng,
     ) -> Self {
+        let mut resharing = Resharing::new(keys.parameters, keys.parameters.threshold);
+        resharing.load_scale = keys.parameters.party_count;
         Self {
             dealer: Dealer::new(random),
-            resharing: Resharing::new(keys.parameters, keys.parameters.threshold),
+            resharing,
             keys,
             files: ShareFiles::new(stored, RECORD_KIND),
             moving_sums: BTreeMap::new(),
@@ -201,6 +203,10 @@ impl DealtSums {
         (self.files).store_share(context, sources.content, (part, replacement, job), blob);
         self.update_part(context, sources, part.header);
         None
+    }
+
+    pub(super) fn handle_peer_returned(&mut self) {
+        self.resharing.handle_peer_returned();
     }
 
     pub(crate) fn handle_written(&mut self, write: WriteId, is_durable: bool) {

@@ -1,12 +1,14 @@
 //! The exchange of the fragments of one sum, which gives a party its share.
 //!
-//! A party asks all peers, and continues with the first valid answers. It treats itself as one more peer.
+//! A party asks its peers, and continues with the first valid answers. It treats itself as one more peer.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use quorate_api::coded_input::{CodedParty, CodedSum, Fault, Fragment};
-use quorate_component::peers::timeouts::{ANNOUNCEMENT_LIFETIME, HOLDER_QUERY_INTERVALS};
+use quorate_component::peers::timeouts::{
+    ANNOUNCEMENT_LIFETIME, HOLDER_QUERY_INTERVALS, SLOW_DEALER_TIMEOUTS,
+};
 use quorate_component::retry::Backoff;
 use quorate_math::{MAX_BANK_COUNT, PrssKeys};
 use quorate_transfer::content::{Urgency, cancel_chunks};
@@ -20,6 +22,7 @@ use super::message::{
 };
 use crate::context::Context;
 use crate::inputs::InputOutput;
+use crate::resharing::scale_query_interval;
 
 /// A party asks for the pieces of this many ranges at a time. Each costs it up to 4 MB.
 const WINDOW_RANGE_COUNT: usize = 8;
@@ -78,8 +81,12 @@ pub(super) struct Exchange {
     party: Arc<CodedParty>,
     ranges: Vec<RangeState>,
     requests: BTreeMap<PartyId, PeerRequest>,
-    /// The fragments and the flag of this party's last request.
-    own_request: (Vec<FragmentId>, bool),
+    /// The fragments, the flag and the senders of this party's last request.
+    own_request: (Vec<FragmentId>, bool, PartySet),
+    /// In an opening, the parties that are asked for their pieces.
+    piece_senders: PartySet,
+    /// Since when this party has had its own piece of a range without enough others.
+    lacks_pieces_since: Option<Timestamp>,
     refresh_backoff: Backoff,
     refresh_at: Timestamp,
 }
@@ -122,6 +129,8 @@ impl Exchange {
             ranges: Vec::new(),
             requests: BTreeMap::new(),
             own_request: Default::default(),
+            piece_senders: PartySet::default(),
+            lacks_pieces_since: None,
             refresh_backoff: Backoff::default(),
             refresh_at: Timestamp::default(),
         }
@@ -219,7 +228,9 @@ impl Exchange {
             .remove(&peer)
             .map(|request| request.fragments)
             .unwrap_or_default();
-        let fragments = request.fragments.into_iter().take(MAX_REQUESTED_COUNT);
+        let is_asked = request.piece_senders.contains(context.party);
+        let fragments = (request.fragments.into_iter().take(MAX_REQUESTED_COUNT))
+            .filter(|&(step, _)| step == Step::Symbol || is_asked);
         let fragments =
             BTreeMap::from_iter(fragments.map(|id| (id, previous.remove(&id) == Some(true))));
         if peer != context.party {
@@ -277,6 +288,7 @@ impl Exchange {
             }
             RangeOutput::Share(outcome) => {
                 pieces.finish_attempt(&outcome);
+                self.lacks_pieces_since.take_if(|_| outcome.is_ok());
                 state.is_computing_share = false;
                 outcome
                     .map(|share| state.share = Some(Arc::new(share)))
@@ -299,6 +311,7 @@ impl Exchange {
     pub(super) fn advance_ranges(&mut self, context: &mut Context) {
         (self.requests)
             .retain(|&party, request| context.now < request.expires_at || party == context.party);
+        self.select_piece_senders(context);
         // The request for a piece can need symbols, which this party also requests from itself.
         for _ in 0..2 {
             self.record_request(context, context.party, self.build_request());
@@ -321,6 +334,61 @@ impl Exchange {
         for range in self.list_window() {
             self.combine_pieces(context, own_sum.clone(), range);
         }
+    }
+
+    /// Presumes that the punctual peers need their first fragment too, which saves the hop of their requests.
+    pub(super) fn presume_requests(&mut self, context: &Context) {
+        let step = match self.own_sum.as_ref().is_some_and(|own| own.keys.is_some()) {
+            true => Step::Symbol,
+            false => Step::Piece,
+        };
+        for peer in context.peer_view.punctual_peers.iter() {
+            self.requests.entry(peer).or_insert_with(|| PeerRequest {
+                fragments: BTreeMap::from([((step, 0), false)]),
+                is_awaited: false,
+                lost_position: None,
+                expires_at: context.now + ANNOUNCEMENT_LIFETIME,
+            });
+        }
+    }
+
+    /// Returns whether this party has asked for fragments.
+    pub(super) fn has_started(&self) -> bool {
+        !(self.piece_senders.is_empty() && self.own_request.0.is_empty())
+    }
+
+    /// Returns whether this party's request names the fragment `id`.
+    pub(super) fn is_fragment_awaited(&self, id: FragmentId) -> bool {
+        self.own_request.0.contains(&id)
+    }
+
+    /// In an opening, asks the next d+1 punctual peers for their pieces, and all parties once those are late. The
+    /// other exchanges have no own piece to tell when that is, and their fragments are small.
+    fn select_piece_senders(&mut self, context: &Context) {
+        let window = self.list_window();
+        let Some(own) = self.own_sum.as_ref().filter(|_| !window.is_empty()) else {
+            return;
+        };
+        let has_own_piece = !self.ranges[window[0] as usize].steps[Step::Piece as usize]
+            .offers
+            .is_empty();
+        self.lacks_pieces_since =
+            has_own_piece.then(|| self.lacks_pieces_since.unwrap_or(context.now));
+        let is_late = (self.lacks_pieces_since)
+            .is_some_and(|time| context.now - time >= *SLOW_DEALER_TIMEOUTS.start());
+        let view = &context.peer_view;
+        let (earlier, later): (Vec<_>, Vec<_>) = (view.punctual_peers - view.distant_peers)
+            .iter()
+            .partition(|&peer| peer < context.party);
+        let count = self.count_needed_pieces() + 1;
+        let peers = PartySet::from_iter(later.into_iter().chain(earlier).take(count));
+        let is_opening = own.keys.is_some() && own.sum.invalid_headers.is_empty();
+        self.piece_senders = self.piece_senders
+            | match is_opening && !is_late && peers.len() == count {
+                true => peers,
+                false => context.peers,
+            };
+        self.piece_senders.insert(context.party);
     }
 
     /// Returns the first ranges whose shares this party needs, and can derive.
@@ -368,6 +436,7 @@ impl Exchange {
             source: self.source.clone(),
             urgency: self.urgency,
             fragments,
+            piece_senders: self.piece_senders,
             is_awaited: self.is_awaited,
             lost_position: self.lost_position,
             is_refresh: false,
@@ -376,15 +445,21 @@ impl Exchange {
 
     fn send_request(&mut self, context: &mut Context) {
         let mut request = self.build_request();
-        request.is_refresh =
-            (&request.fragments, request.is_awaited) == (&self.own_request.0, self.own_request.1);
+        let content = (
+            request.fragments.clone(),
+            request.is_awaited,
+            request.piece_senders,
+        );
+        let is_empty = request.fragments.is_empty() && !request.is_awaited;
+        request.is_refresh = content == self.own_request;
         if !request.is_refresh {
-            self.own_request = (request.fragments.clone(), request.is_awaited);
+            self.own_request = content;
             self.refresh_backoff = Backoff::default();
-        } else if context.now < self.refresh_at || self.own_request == Default::default() {
+        } else if context.now < self.refresh_at || is_empty {
             return;
         }
-        self.refresh_at = context.now + self.refresh_backoff.record_failure(HOLDER_QUERY_INTERVALS);
+        let interval = self.refresh_backoff.record_failure(HOLDER_QUERY_INTERVALS);
+        self.refresh_at = context.now + scale_query_interval(interval, context.peers.len() + 1);
         for &id in request.fragments.iter().filter(|_| request.is_refresh) {
             let rejected = self
                 .find_step(id)
@@ -504,10 +579,7 @@ impl Exchange {
     }
 
     fn find_awaited_step(&mut self, id: FragmentId) -> Option<&mut StepState> {
-        self.own_request
-            .0
-            .contains(&id)
-            .then(|| self.find_step(id))?
+        self.is_fragment_awaited(id).then(|| self.find_step(id))?
     }
 
     fn send_control(&self, context: &mut Context, receivers: PartySet, message: ExchangeMessage) {

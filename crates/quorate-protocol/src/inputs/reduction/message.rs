@@ -4,7 +4,7 @@ use quorate_api::coded_input::{CodedShare, Fault, Fragment};
 use quorate_api::job_id::JobId;
 use quorate_circuit::machine::Buffer;
 use quorate_transfer::content::Urgency;
-use quorate_types::ids::Digest;
+use quorate_types::ids::{Digest, PartySet};
 use serde::{Deserialize, Serialize};
 
 use crate::resharing::{DealerAnswer, DealerQuery};
@@ -48,6 +48,8 @@ pub struct Request {
     pub(super) source: SumSource,
     pub(super) urgency: Urgency,
     pub(super) fragments: Vec<FragmentId>,
+    /// The parties whose pieces the sender asks for. All are asked for their symbols.
+    pub(super) piece_senders: PartySet,
     /// Whether a job of the sender waits for the sum.
     pub(super) is_awaited: bool,
     /// The position of the register whose sharing of the sum the sender has found lost.
@@ -61,7 +63,7 @@ pub struct Request {
 pub enum ExchangeMessage {
     /// Each fragment is sent once, as soon as the receiver has it.
     Request(Request),
-    /// The answer to a request.
+    /// The answer to a request, which the first fragment of an exchange can precede.
     Fragment(FragmentId, Fragment),
     /// The answer to a refreshed request. It is queued behind the fragment, so a slow link causes no second copy.
     Sent(FragmentId),

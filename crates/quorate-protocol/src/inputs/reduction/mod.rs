@@ -4,6 +4,7 @@
 //! [`DealtSums`] or the next roster epoch reshares.
 
 mod dealt;
+mod early_fragments;
 mod exchange;
 mod message;
 mod sum_registers;
@@ -32,6 +33,7 @@ use quorate_types::time::Timestamp;
 use rand::CryptoRng;
 
 pub(crate) use self::dealt::{DealtSums, describe_rows};
+use self::early_fragments::EarlyFragments;
 use self::exchange::{Exchange, OwnSum};
 use self::message::RangeShare;
 pub use self::message::{ExchangeMessage, ReductionMessage};
@@ -74,6 +76,7 @@ pub(crate) struct Reductions {
     /// With dealt randomness.
     pub dealt: Option<DealtSums>,
     reductions: BTreeMap<Digest, Reduction>,
+    early_fragments: EarlyFragments,
     waiters: BTreeMap<u64, Waiter>,
     waiter_count: u64,
     /// Whether this party's own bank needs its link.
@@ -94,6 +97,7 @@ impl Reductions {
                 .then(|| DealtSums::new(keys.clone(), stored, random)),
             party,
             reductions: BTreeMap::new(),
+            early_fragments: EarlyFragments::default(),
             waiters: BTreeMap::new(),
             waiter_count: 0,
             is_link_reserved: false,
@@ -109,7 +113,8 @@ impl Reductions {
             .values()
             .filter_map(|reduction| reduction.exchange.own_sum.as_ref());
         sums.map(|own| block_count * own.sum.layout.get_block_bytes())
-            .sum()
+            .sum::<usize>()
+            + self.early_fragments.size_bytes
     }
 
     /// Returns the inputs with wrong seeds that leave fewer than 2t+1 parties a share of a sum. That fails a job, but
@@ -176,6 +181,11 @@ impl Reductions {
         let ids = Vec::from_iter(sums.iter().map(|sum| {
             let (id, keys) = epoch_keys.map(|keys| sum.derive_opening(keys)).unzip();
             let id = source.to_exchange_id(id.unwrap_or(sum.id));
+            let is_decided = self
+                .dealt
+                .as_ref()
+                .is_some_and(|dealt| dealt.is_decided(id));
+            let is_needed = request.is_some() && !is_decided && !self.is_link_reserved;
             let reduction = self.insert_reduction(context.now, id, &source, urgency);
             (reduction.exchange.source, reduction.is_current) = (source.clone(), true);
             if reduction.exchange.own_sum.is_none() {
@@ -183,6 +193,9 @@ impl Reductions {
                     sum: sum.clone(),
                     keys: keys.map(Arc::new),
                 });
+                if is_needed {
+                    reduction.exchange.presume_requests(context);
+                }
             }
             // A plan that reads again is being retried, perhaps because the shares are corrupted.
             if let Some((
@@ -286,6 +299,15 @@ impl Reductions {
         {
             self.insert_reduction(context.now, id, &request.source, request.urgency);
         }
+        if let ExchangeMessage::Fragment((step, 0), fragment) = &message
+            && (self.reductions.get(&id)).is_none_or(|reduction| !reduction.exchange.has_started())
+        {
+            return (self.early_fragments).insert_fragment(
+                context.now,
+                (id, peer, *step),
+                fragment,
+            );
+        }
         if let Some(reduction) = self.reductions.get_mut(&id) {
             reduction.exchange.handle_message(context, peer, message);
             self.advance_reduction(context, id);
@@ -364,6 +386,9 @@ impl Reductions {
     pub(crate) fn handle_peer_returned(&mut self) {
         (self.reductions.values_mut())
             .for_each(|reduction| reduction.exchange.handle_peer_returned());
+        self.dealt
+            .iter_mut()
+            .for_each(DealtSums::handle_peer_returned);
     }
 
     /// Runs the timers, and drops the exchanges that neither a party nor a job that `is_running` needs.
@@ -373,6 +398,7 @@ impl Reductions {
         sources: &mut Sources,
         is_running: impl Fn(&JobId) -> bool,
     ) {
+        self.early_fragments.expire_fragments(context.now);
         self.is_link_reserved = !sources.content.may_serve(context.now, Urgency::LOWEST);
         for id in Vec::from_iter(self.reductions.keys().copied()) {
             self.advance_reduction(context, id);
@@ -424,7 +450,21 @@ impl Reductions {
                 None => exchange.is_awaited,
             };
         if !reduction.is_deferred(context.now, self.is_link_reserved) {
-            reduction.exchange.advance_ranges(context);
+            let exchange = &mut reduction.exchange;
+            exchange.advance_ranges(context);
+            let fragments = (self.early_fragments)
+                .take_fragments(id, |step| exchange.is_fragment_awaited((step, 0)));
+            let has_fragments = !fragments.is_empty();
+            for (peer, step, fragment) in fragments {
+                exchange.handle_message(
+                    context,
+                    peer,
+                    ExchangeMessage::Fragment((step, 0), fragment),
+                );
+            }
+            if has_fragments {
+                exchange.advance_ranges(context);
+            }
         }
     }
 
