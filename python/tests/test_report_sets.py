@@ -29,7 +29,7 @@ def test_a_set_takes_its_columns_from_a_data_frame(clients):
     assert banks[0].get_list_cells("frame-set") == {
         "counterparty_id": ["A", "B", "C"],
         "name": ["", "", ""],
-        "sector": ["énergie", "", "énergie"],
+        "sector": ["énergie", "retail", "énergie"],
         "parent": ["7", "7", "8"],
         "limit": ["3.50", "8.00", "100.00"],
         "reports": [

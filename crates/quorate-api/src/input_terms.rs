@@ -17,6 +17,7 @@ use serde::{Deserialize, Serialize};
 pub use self::bounds::{AmountBounds, GroupBounds, ReportBounds};
 use self::encoding::EncodedTerms;
 pub use self::late::{LateTerms, list_missed_times};
+use crate::follow_up::FollowUpConsent;
 use crate::limits::MAX_DURATION;
 use crate::list_change::{ChangedRows, InputRows, ListChange};
 use crate::names::get_member_name;
@@ -24,7 +25,7 @@ use crate::plan::{InputRecord, Plan, is_earlier_tag};
 use crate::policy::{FloorRule, Policy, PolicyViolation, count_report_rows};
 use crate::specification::JobInstance;
 
-/// What a bank signs with its input to a series. It is stored, so a new field of it or of
+/// What a bank signs with its input to a series, and with one that allows follow-ups. It is stored, so a new field of it or of
 /// [`Policy`] takes a new variant in its encoding.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(from = "EncodedTerms", into = "EncodedTerms")]
@@ -51,6 +52,8 @@ pub struct InputTerms {
     pub approvals: Option<RecipientApprovals>,
     /// Present for a late input, unless a release up to 0.4.0 has saved it.
     pub late: Option<LateTerms>,
+    /// Present if the bank allows follow-ups. It replaces the keys for them in `policy`.
+    pub follow_ups: Option<FollowUpConsent>,
 }
 
 /// Decides which recipients an approval of the bank adds to the policy of a saved input.
@@ -85,8 +88,11 @@ impl InputTerms {
             bounds: None,
             approvals: Some(RecipientApprovals::default()),
             late: None,
+            follow_ups: FollowUpConsent::new(job, program, policy),
             policy: Policy {
                 min_holder_count: 0,
+                follow_up_window_seconds: 0,
+                max_follow_up_count: 0,
                 floor: if is_floored {
                     FloorRule::Always
                 } else {
@@ -98,17 +104,18 @@ impl InputTerms {
         }
     }
 
-    /// Returns the policy with the recipients that await an approval.
+    /// Returns the policy with the recipients that await an approval, and with the keys for follow-ups.
     pub fn to_listed_policy(&self) -> Policy {
         let mut policy = self.policy.clone();
         let names = (self.approvals.iter()).flat_map(|approvals| &approvals.unapproved_recipients);
         policy.recipients.extend(names.cloned());
+        (self.follow_ups.iter()).for_each(|consent| consent.restore_keys(&mut policy));
         policy
     }
 }
 
 impl InputRecord {
-    /// Returns the terms, which only an input to a series has, and none of release 0.1.0.
+    /// Returns the terms, which an input has if it allows follow-ups, or is to a series and later than release 0.1.0.
     pub fn get_terms(&self) -> Option<&InputTerms> {
         Some(&self.terms.as_ref()?.value)
     }
@@ -204,6 +211,9 @@ impl InputRecord {
         program: &Program,
         change: Option<&ListChange>,
     ) -> Result<(), PolicyViolation> {
+        if job.get_specification().get_follow_up().is_some() {
+            self.check_follow_up(job, program)?;
+        }
         let Some(InputTerms {
             policy,
             max_rank,
@@ -281,8 +291,9 @@ fn splits_groups(program: &Program) -> bool {
 }
 
 impl Plan {
-    /// Returns until when every input allows a restatement, if all ever do.
+    /// Returns until when every input allows a restatement, if all ever do and this is an occurrence.
     pub fn get_restatement_deadline(&self) -> Option<Timestamp> {
+        self.job.occurrence?;
         self.inputs
             .iter()
             .flatten()
@@ -302,7 +313,7 @@ impl Plan {
 }
 
 #[cfg(test)]
-mod tests {
+pub(crate) mod tests {
     use quorate_circuit::report::{
         AMOUNT_LIMIT_HUNDREDTHS, ReportMapping, ReportParameters, ReportSet, RowMap,
     };
@@ -317,7 +328,9 @@ mod tests {
     use crate::plan::{BundleId, TAG_PREFIX};
     use crate::specification::{Definition, Origin, Specification};
 
-    fn build_job(counterparties: Option<ContentId>) -> (Roster, Vec<Identity>, JobInstance) {
+    pub(crate) fn build_job(
+        counterparties: Option<ContentId>,
+    ) -> (Roster, Vec<Identity>, JobInstance) {
         let generator = &mut rand_chacha::ChaCha8Rng::seed_from_u64(1);
         let (roster, identities) =
             Roster::generate_local(SharingParameters::new(3, 1).unwrap(), generator);
@@ -325,6 +338,7 @@ mod tests {
             id: "hourly".parse().unwrap(),
             program: ContentId::from_bytes(b""),
             counterparties,
+            list_columns: None,
             recipients: Vec::new(),
             roster_version: 0,
             suppliers: roster.get_banks(),
@@ -353,7 +367,11 @@ mod tests {
         (roster, identities, job)
     }
 
-    fn build_record(roster: &Roster, identity: &Identity, terms: InputTerms) -> InputRecord {
+    pub(crate) fn build_record(
+        roster: &Roster,
+        identity: &Identity,
+        terms: InputTerms,
+    ) -> InputRecord {
         let blob = ContentId::from_bytes(b"");
         InputRecord {
             bundle: BundleId {
@@ -577,6 +595,7 @@ mod tests {
             max_rank: None,
             holder_rule: None,
             min_holder_count: 0,
+            follow_ups: None,
             bounds: None,
             approvals: None,
             late: None,

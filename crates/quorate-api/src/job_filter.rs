@@ -12,6 +12,8 @@ use crate::job_id::JobId;
 pub struct JobFilter {
     /// One job, or the occurrences of one series.
     pub id: Option<JobId>,
+    /// Selects the follow-ups of the jobs that `id` selects, in place of those jobs.
+    pub selects_follow_ups: bool,
     /// The required state.
     pub state: StateFilter,
     /// The inclusive lower bound of the opening time.
@@ -41,6 +43,12 @@ pub enum StateFilter {
 }
 
 impl JobFilter {
+    /// Returns whether [`Self::id`] selects the job `id`.
+    pub fn has_id(&self, id: &JobId) -> bool {
+        (self.id.as_ref())
+            .is_none_or(|selected| selected == id || *selected == id.with_occurrence(None))
+    }
+
     /// Returns whether the job `id` is within `since`, `until` and `after`.
     pub fn is_in_range(&self, opened_at: Timestamp, id: &JobId) -> bool {
         self.since.is_none_or(|since| since <= opened_at)

@@ -5,6 +5,7 @@ mod client_frame;
 pub mod coded_input;
 pub mod content_id;
 pub mod dealt_bundle;
+pub mod follow_up;
 pub mod input_shares;
 pub mod input_terms;
 pub mod input_upload;

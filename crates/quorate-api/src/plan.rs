@@ -14,6 +14,7 @@ use serde::{Deserialize, Serialize};
 use self::encoding::{EncodedClosing, EncodedPlan, EncodedRecord};
 use crate::content_id::ContentId;
 use crate::input_terms::InputTerms;
+use crate::job_id::JobId;
 use crate::names::get_bank_names;
 use crate::skip_flag::SkipFlag;
 use crate::specification::JobInstance;
@@ -167,12 +168,10 @@ pub enum Participation {
 }
 
 impl Participation {
-    /// Classifies a bank's `input` to `job`. In a restatement, a reused input counts as in the source.
+    /// Classifies a bank's `input` to `job`. In a restatement or a follow-up, a reused input counts as in the source.
     pub fn from_input(job: &JobInstance, input: Option<&InputRecord>) -> Self {
-        let source = (job.get_specification().get_restatement())
-            .map_or(job.occurrence, |restatement| {
-                restatement.source.get_occurrence()
-            });
+        let source =
+            (job.get_specification().get_source()).map_or(job.occurrence, JobId::get_occurrence);
         match input {
             Some(record) if record.missed_occurrence.is_some() => Self::Stale,
             Some(record) if [job.occurrence, source].contains(&record.occurrence) => Self::Fresh,
@@ -321,7 +320,7 @@ impl Plan {
             return Err(JobFailure::Execution(ProofError::OtherRoster.to_string()));
         }
         let specification = self.job.get_specification();
-        let is_restatement = specification.get_restatement().is_some();
+        let has_source = specification.get_source().is_some();
         // A later change of the threshold must not change the outcome.
         let closing_roster = self.closing.find_roster(roster);
         let threshold = closing_roster
@@ -330,7 +329,7 @@ impl Plan {
             .get_parameters()
             .threshold;
         let missing_submitters = self.find_missing_submitters();
-        let (fresh_count, required_count) = match is_restatement {
+        let (fresh_count, required_count) = match has_source {
             true => (usize::from(missing_submitters.is_empty()), 1),
             false => (
                 self.find_banks(&[Participation::Fresh]).len(),
@@ -350,7 +349,7 @@ impl Plan {
         let required_count = specification.get_required_count(self.get_suppliers().len());
         if count < required_count {
             let mut missing_banks = self.find_banks(&[Participation::Absent]);
-            if is_restatement {
+            if has_source {
                 missing_banks.extend(
                     (&self.excluded_banks & &specification.suppliers)
                         .iter()
@@ -363,7 +362,7 @@ impl Plan {
                 missing_banks: get_bank_names(roster, missing_banks),
             });
         }
-        if is_restatement
+        if specification.get_restatement().is_some()
             && let banks = self.find_closed_windows(self.get_supplier_due_time())
             && !banks.is_empty()
         {

@@ -68,6 +68,11 @@ pub struct Policy {
     pub restatement_window_seconds: u32,
     /// A report must release only rows in which at least this many banks have a nonzero amount.
     pub min_holder_count: usize,
+    /// How long after its submission a follow-up may use an input, and how long each follow-up counts toward
+    /// `max_follow_up_count`. With 0, none may.
+    pub follow_up_window_seconds: u32,
+    /// The most follow-ups of one job, or of all occurrences of one series, within `follow_up_window_seconds`.
+    pub max_follow_up_count: u32,
 }
 
 impl Default for Policy {
@@ -92,6 +97,8 @@ impl Default for Policy {
             allow_regrouping: false,
             restatement_window_seconds: 0,
             min_holder_count: 0,
+            follow_up_window_seconds: 0,
+            max_follow_up_count: 0,
         }
     }
 }
@@ -215,6 +222,14 @@ pub enum PolicyViolation {
         "it is a restatement, which shows this bank's correction to its recipients; consent with --restate"
     )]
     Restatement,
+    /// See [`Policy::follow_up_window_seconds`].
+    #[error(
+        "it is a follow-up, and `follow_up_window_seconds` or `max_follow_up_count` is 0, or that window has elapsed"
+    )]
+    FollowUpWindow,
+    /// See [`crate::follow_up::FollowUpConsent::rounding_unit_hundredths`].
+    #[error("its rounding differs from the `round_to` of the job that the input was submitted to")]
+    FollowUpRounding,
 }
 
 /// Returns the number of rows of the input and of the result, unless `program` is a user's.
@@ -243,6 +258,11 @@ impl Policy {
             min_bank_count: Some(0),
             ..Self::default()
         }
+    }
+
+    /// Returns whether an input under this policy may be used in follow-ups.
+    pub fn allows_follow_ups(&self) -> bool {
+        self.follow_up_window_seconds > 0 && self.max_follow_up_count > 0
     }
 
     /// Returns the policy with the current clients that changes have added to `roster` as further recipients.
@@ -335,8 +355,8 @@ impl Policy {
         let bank_count = specification
             .min_bank_count
             .max(specification.get_min_fresh_count(roster.get_parameters().threshold));
-        let min_bank_count = match (specification.get_restatement(), self.min_bank_count) {
-            // The parties require all inputs of the occurrence, which has none of the banks that were added later.
+        let min_bank_count = match (specification.get_source(), self.min_bank_count) {
+            // The parties require all inputs of the source, which has none of the banks that were added later.
             (Some(_), None) => specification.min_bank_count,
             // Such a job needs no more inputs after banks have joined.
             (_, None) if specification.has_fixed_minimum => {

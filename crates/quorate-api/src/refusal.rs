@@ -4,6 +4,7 @@ use quorate_types::ids::Digest;
 use quorate_types::names::summarize_banks;
 use serde::{Deserialize, Serialize};
 
+use crate::follow_up::FollowUpRefusal;
 use crate::job_id::JobId;
 use crate::limits::{
     MAX_ACTIVE_JOB_COUNT, MAX_CLOCK_SKEW, MAX_REVISION_COUNT, MAX_SUBMISSION_COUNT,
@@ -147,6 +148,12 @@ pub enum Refusal {
         "job {0} was cancelled, so it is closed, and this bank's input to it counts in no result"
     )]
     DiscardedInput(JobId),
+    /// This job cannot be the source of the follow-up.
+    #[error("a follow-up of job {0} is refused: {1}")]
+    FollowUp(JobId, Box<FollowUpRefusal>),
+    /// A bank tried to submit to a follow-up.
+    #[error("job {0} is a follow-up, which uses the inputs of its source and accepts no others")]
+    FollowUpInput(JobId),
 }
 
 impl Refusal {
@@ -167,6 +174,14 @@ impl Refusal {
                 | Self::ClockSkew
                 | Self::TooManyJobs
                 | Self::Storage(_)
-        )
+        ) || self.get_follow_up_rule() == Some(&FollowUpRefusal::Unfinished)
+    }
+
+    /// Returns the rule that has refused a follow-up.
+    pub fn get_follow_up_rule(&self) -> Option<&FollowUpRefusal> {
+        match self {
+            Self::FollowUp(_, refusal) => Some(refusal),
+            _ => None,
+        }
     }
 }

@@ -17,6 +17,7 @@ use quorate_types::time::Timestamp;
 use serde::{Deserialize, Serialize};
 
 use crate::client_frame::{deserialize_blob, deserialize_blobs};
+use crate::follow_up::FollowUpAllowance;
 use crate::job_filter::JobFilter;
 use crate::job_id::JobId;
 use crate::limits::{MAX_REVISION_COUNT, MAX_SUBMISSION_COUNT};
@@ -167,6 +168,10 @@ pub enum RequestBody {
     GetTrace(Vec<JobId>),
     /// Answered with the party's `Usage` at each of these wall times.
     GetUsage(Vec<Timestamp>),
+    /// The creator of a follow-up reads the plan of its source. Answered with `SourcePlan`.
+    GetSourcePlan(JobId),
+    /// Answered with the `Allowance` for follow-ups of this job.
+    GetAllowance(JobId),
 }
 
 impl RequestBody {
@@ -277,6 +282,10 @@ pub enum ResponseBody {
     Trace(Box<PartyTrace>),
     /// The answer to [`RequestBody::GetUsage`].
     Usage(Vec<Usage>),
+    /// The plan of a finished job, with every recipient that the banks' approvals add to its inputs.
+    SourcePlan(Box<Plan>),
+    /// The answer to [`RequestBody::GetAllowance`].
+    Allowance(Box<FollowUpAllowance>),
 }
 
 /// What a party has of the data that its epoch took over from the retired ones.
@@ -521,6 +530,8 @@ pub struct JobView {
     pub is_end_of_series: bool,
     /// The occurrence that it restates.
     pub restated_job: Option<JobId>,
+    /// The source of a follow-up.
+    pub inputs_from: Option<JobId>,
     /// The digest of the decided plan.
     pub plan: Option<PlanDigest>,
     /// The number of layers that the party has computed.

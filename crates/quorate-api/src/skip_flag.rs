@@ -26,6 +26,8 @@ pub struct SkippedIds {
     /// Whether the file of a late input had IDs that the list of the missed occurrence lacks. It is then not limited
     /// to that list, so [`crate::input_terms::LateTerms::is_row_missing`] does not apply.
     pub exceeds_missed_list: bool,
+    /// Whether the amounts exceed [`crate::follow_up::FollowUpConsent::gross_limit_hundredths`].
+    pub exceeds_gross_limit: bool,
 }
 
 impl SkippedIds {
@@ -34,11 +36,14 @@ impl SkippedIds {
         Self {
             has_skipped_ids: byte & 1 != 0,
             exceeds_missed_list: byte & 2 != 0,
+            exceeds_gross_limit: byte & 4 != 0,
         }
     }
 
     fn to_byte(self) -> u8 {
-        u8::from(self.has_skipped_ids) | u8::from(self.exceeds_missed_list) << 1
+        u8::from(self.has_skipped_ids)
+            | u8::from(self.exceeds_missed_list) << 1
+            | u8::from(self.exceeds_gross_limit) << 2
     }
 }
 

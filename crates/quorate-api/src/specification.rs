@@ -48,6 +48,8 @@ pub struct Specification {
     pub list_program: Option<Digest>,
     /// The counterparty list, which parties store and never interpret.
     pub counterparties: Option<ContentId>,
+    /// The further columns of the list of a report set, which only the creators of follow-ups and reviewing members read.
+    pub list_columns: Option<ContentId>,
     /// The only members that get the result.
     pub recipients: Vec<Recipient>,
     /// The version of the roster that the creator used.
@@ -167,7 +169,9 @@ pub enum SpecificationError {
 impl Specification {
     /// Returns the blobs that the specification names.
     pub fn iter_content(&self) -> impl Iterator<Item = ContentId> + use<> {
-        std::iter::once(self.program).chain(self.counterparties)
+        std::iter::once(self.program)
+            .chain(self.counterparties)
+            .chain(self.list_columns)
     }
 
     /// Returns the digest by which a bank approves the program.
@@ -198,6 +202,8 @@ impl Specification {
             has_signed_slots: self.has_signed_slots,
             has_coded_inputs: self.has_coded_inputs,
             kept_options: self.kept_options.clone(),
+            // Releases up to 0.5.0 stored none.
+            list_columns: self.list_columns.and(requested.list_columns),
             ..requested.clone()
         };
         let mut upgraded = self.clone();
@@ -219,6 +225,13 @@ impl Specification {
         check_size("program", self.program, MAX_PROGRAM_BYTES)?;
         if let Some(list) = self.counterparties {
             check_size("counterparty list", list, MAX_COUNTERPARTY_LIST_BYTES)?;
+        }
+        if let Some(columns) = self.list_columns {
+            check_size(
+                "table of the list's columns",
+                columns,
+                MAX_COUNTERPARTY_LIST_BYTES,
+            )?;
         }
         self.kept_options.validate_sizes()?;
         let mut members = BTreeSet::new();

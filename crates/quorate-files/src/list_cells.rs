@@ -1,16 +1,17 @@
-//! The cells of a counterparty list that a job uses, so that a bank can review what decides its disclosure.
+//! The cells of a counterparty list that a job uses or keeps, so that a bank can review what decides its disclosure.
 
 use quorate_circuit::custom::ProgramList;
 
 use crate::amount::{format_amount, format_decimal};
 use crate::counterparties::{COLUMNS, CounterpartyList, normalize_id};
+use crate::kept_columns::KeptColumns;
 use crate::output::{escape_formula, write_csv};
 use crate::report_set::ResolvedReport;
 
 /// Separates the values of a cell on which the reports of a set disagree.
 const VALUE_SEPARATOR: &str = " | ";
 
-/// A list with the further columns of its job. A job stores only the cells that it uses, so the others are empty.
+/// A list with the further columns of its job. A cell that the job neither uses nor keeps is empty.
 pub struct ListCells<'a> {
     list: &'a CounterpartyList,
     columns: Vec<ListColumn>,
@@ -66,9 +67,9 @@ impl<'a> ListCells<'a> {
         }
     }
 
-    /// Adds the cells by which the `reports` of a set select, group and limit their rows, and the column
-    /// `reports`, which names those that include each row.
-    pub fn add_reports(&mut self, reports: &[ResolvedReport]) {
+    /// Adds the cells by which the `reports` of a set select, group and limit their rows, the unused cells
+    /// of `kept`, and the column `reports`, which names those that include each row.
+    pub fn add_reports(&mut self, reports: &[ResolvedReport], kept: &KeptColumns) {
         for report in reports {
             let (definition, pairs) = (&report.definition, || report.rows.iter_pairs());
             for (name, value) in &definition.filter {
@@ -85,6 +86,18 @@ impl<'a> ListCells<'a> {
                     pairs().map(|(row, target)| (row, format_amount(limits[target].into())));
                 self.add_cells(name, true, cells);
             }
+        }
+        for (heading, cells) in kept.iter_columns() {
+            let used = (self.columns.iter())
+                .find(|column| crate::matches_column(&column.heading, heading));
+            let is_unused =
+                |row| used.is_none_or(|column| column.cells.get(row).is_some_and(String::is_empty));
+            let cells = cells
+                .enumerate()
+                .filter(|&(row, text)| !text.is_empty() && is_unused(row));
+            let cells = Vec::from_iter(cells.map(|(row, text)| (row, text.to_owned())));
+            let has_numbers = cells.iter().all(|(_, text)| text.parse::<f64>().is_ok());
+            self.add_cells(heading, has_numbers, cells.into_iter());
         }
         for report in reports {
             let name = &report.definition.name;

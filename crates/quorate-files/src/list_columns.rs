@@ -217,26 +217,75 @@ impl<'a> ListColumns<'a> {
         Ok(([id_heading, Some(heading)], is_id))
     }
 
-    fn read_cells(&self, name: &str, column_type: ColumnType) -> Result<Vec<ListCell>, LineError> {
-        let (headings, is_id) = self.find_headings(name)?;
-        let columns = [ID_COLUMN, build_report_column(column_type)];
-        let mut cells = Vec::with_capacity(self.list.len());
+    /// Records the currencies of the numbers in the column `name`, after a check of all its rows.
+    pub(crate) fn record_terms(&mut self, name: &str) -> Result<(), LineError> {
+        let outcome = self.check_terms(name, |_| true)?;
+        self.currencies.columns.push(outcome.map_err(Arc::new));
+        Ok(())
+    }
+
+    /// Makes `cells`, whose terms have been checked, the numbers of the column `name`.
+    pub(crate) fn set_checked_numbers(
+        &mut self,
+        name: &str,
+        cells: Rc<Vec<ListCell>>,
+    ) -> Result<(), LineError> {
+        if cells.len() != self.list.len() {
+            return Err(build_row_error(name).into());
+        }
+        self.cached_columns
+            .insert((name.to_owned(), ColumnType::Number), cells);
+        self.checked_names.insert(name.to_owned());
+        Ok(())
+    }
+
+    pub(crate) fn read_cells(
+        &self,
+        name: &str,
+        column_type: ColumnType,
+    ) -> Result<Vec<ListCell>, LineError> {
+        Ok(self.read_batch::<2>(&[name], column_type)?.remove(0))
+    }
+
+    /// Reads the IDs and the columns `names`, of which there are 1 to `N - 1`, in one pass.
+    pub(crate) fn read_batch<const N: usize>(
+        &self,
+        names: &[&str],
+        column_type: ColumnType,
+    ) -> Result<Vec<Vec<ListCell>>, LineError> {
+        let columns: [_; N] = std::array::from_fn(|position| match position {
+            0 => ID_COLUMN,
+            _ => build_report_column(column_type),
+        });
+        // An empty heading selects no column.
+        let (mut headings, mut positions) =
+            (std::array::from_fn(|_| Some(String::new())), Vec::new());
+        for (name, position) in names.iter().zip(1..) {
+            let is_id;
+            ([headings[0], headings[position]], is_id) = self.find_headings(name)?;
+            positions.push(if is_id { 0 } else { position });
+        }
+        let mut cells = Vec::from_iter(names.iter().map(|_| Vec::with_capacity(self.list.len())));
         let mut ids = self.list.iter_counterparties().map(|row| row.id);
-        let build_error =
-            || FileErrorKind::ReportSet(format!("the rows of {name:?} are not those of the list"));
         read_table_with_headings(self.source, &columns, headings, self.options, |row| {
-            let cell = row.cells[usize::from(!is_id)];
-            cells.push(ListCell {
-                line: row.line,
-                text: cell.text.to_owned(),
-                is_number: cell.is_number,
-            });
+            for (cells, &position) in cells.iter_mut().zip(&positions) {
+                cells.push(ListCell {
+                    line: row.line,
+                    text: row.cells[position].text.to_owned(),
+                    is_number: row.cells[position].is_number,
+                });
+            }
             (ids.next() == Some(row.cells[0].text))
                 .then_some(())
-                .ok_or_else(build_error)
+                .ok_or_else(|| build_row_error(names[0]))
         })?;
-        ids.next().map_or(Ok(cells), |_| Err(build_error().into()))
+        ids.next()
+            .map_or(Ok(cells), |_| Err(build_row_error(names[0]).into()))
     }
+}
+
+fn build_row_error(name: &str) -> FileErrorKind {
+    FileErrorKind::ReportSet(format!("the rows of {name:?} are not those of the list"))
 }
 
 fn build_report_column(column_type: ColumnType) -> Column {

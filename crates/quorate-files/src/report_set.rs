@@ -10,6 +10,7 @@ use crate::categories::CategoryColumn;
 use crate::counterparties::{CounterpartyList, check_id, normalize_id};
 use crate::error::{FileError, FileErrorKind, LineError, check_limit, truncate_cell};
 use crate::group_ids::{check_selected_group_ids, is_error_value};
+use crate::kept_columns::KeptColumns;
 use crate::list_columns::{ListCell, ListColumns, ListCurrencies};
 use crate::list_options::ListFileOptions;
 use crate::options::InputOptions;
@@ -72,6 +73,8 @@ pub struct ListFile {
     pub reports: Vec<ResolvedReport>,
     /// The options that the list was read with.
     pub options: ListFileOptions,
+    /// The further columns of the list of a set.
+    pub columns: KeptColumns,
     pub(crate) currencies: ListCurrencies,
 }
 
@@ -81,6 +84,7 @@ impl From<CounterpartyList> for ListFile {
             list,
             reports: Vec::new(),
             options: ListFileOptions::default(),
+            columns: KeptColumns::default(),
             currencies: ListCurrencies::default(),
         }
     }
@@ -96,6 +100,8 @@ impl ListFile {
     ) -> Result<Self, FileError> {
         let list = CounterpartyList::parse_source(file_name, source, options)?;
         let mut columns = ListColumns::new(&list, source, options);
+        // The definitions for the columns of a program have no names.
+        let is_set = definitions.iter().any(|report| !report.name.is_empty());
         let reports = (definitions.into_iter())
             .map(|definition| definition.resolve_rows(&list, &mut columns))
             .collect::<Result<_, _>>()
@@ -106,7 +112,12 @@ impl ListFile {
         };
         let mut currencies = columns.currencies;
         currencies.file_name = file_name.to_owned();
+        let columns = is_set.then(|| KeptColumns::read_table(&list, source, options));
         Ok(Self {
+            columns: (columns
+                .transpose()
+                .map_err(|error| error.attach_file(file_name))?)
+            .unwrap_or_default(),
             list,
             reports,
             options: named.add_omitted(file_name, &ListFileOptions::default())?,
@@ -143,7 +154,7 @@ impl ReportDefinition {
         parse_bytes().map_err(|error: LineError| error.attach_file(file_name))
     }
 
-    fn resolve_rows(
+    pub(crate) fn resolve_rows(
         self,
         list: &CounterpartyList,
         columns: &mut ListColumns,

@@ -90,6 +90,8 @@ impl ErrorCode {
             | Refusal::RestatementWindow(..)
             | Refusal::TooManyRestatements(_)
             | Refusal::JobClosed(_)
+            | Refusal::FollowUp(..)
+            | Refusal::FollowUpInput(_)
             | Refusal::DiscardedInput(_)
             | Refusal::AlreadySubmitted(_)
             | Refusal::AlreadyDue(_)

@@ -78,7 +78,7 @@ impl<'a> ReportBounds<'a> {
         else {
             return match record.occurrence {
                 Some(_) => self.bound_rows(AMOUNT_LIMIT_HUNDREDTHS.unsigned_abs()),
-                // An input to a single job has no terms, and its client knew this report.
+                // Without terms, an input to a single job is in no other, and its client knew this report.
                 None => self.bound_fresh_input(bank_count),
             };
         };
@@ -89,6 +89,8 @@ impl<'a> ReportBounds<'a> {
                 && groups.report_mask & self.report_bit != 0;
             match is_checked {
                 true => self.compute_group_limit(groups.bank_count),
+                // Only a series has the sums by sign checked.
+                false if record.occurrence.is_none() => u128::MAX,
                 false => compute_gross_limit(groups.bank_count),
             }
         });
@@ -122,13 +124,30 @@ impl Plan {
         report: &ReportParameters,
         report_index: Option<u8>,
     ) -> Result<(), JobFailure> {
+        self.check_flagged_bounds(roster, (report, report_index), |_| false)
+    }
+
+    /// Like [`Self::check_bounds`], for a recipient, which knows the index of each bank that `exceeds_gross_limit`.
+    pub fn check_flagged_bounds(
+        &self,
+        roster: &Roster,
+        (report, report_index): (&ReportParameters, Option<u8>),
+        exceeds_gross_limit: impl Fn(usize) -> bool,
+    ) -> Result<(), JobFailure> {
         let specification = self.job.get_specification();
         let report = ReportBounds::new(specification, report, report_index);
         // Every client has followed the chain to the creator's roster.
         let known_count = (specification.find_roster(roster))
             .map_or(0, |roster| roster.get_bank_count().min(self.inputs.len()));
         let bounds = Vec::from_iter((self.inputs.iter().enumerate()).filter_map(
-            |(bank, input)| Some((bank, report.bound_input(input.as_ref()?, known_count))),
+            |(bank, input)| {
+                let record = input.as_ref()?;
+                let gross_limit = (specification.get_follow_up().and(record.get_consent()))
+                    .and_then(|consent| consent.gross_limit_hundredths)
+                    .filter(|_| !exceeds_gross_limit(bank));
+                let bound = report.bound_input(record, known_count);
+                Some((bank, bound.min(gross_limit.map_or(u128::MAX, u128::from))))
+            },
         ));
         if bounds.iter().map(|(_, bound)| bound).sum::<u128>() <= report.detectable_magnitude {
             return Ok(());

@@ -5,6 +5,7 @@ use quorate_types::ids::{Digest, JobDigest};
 use serde::{Deserialize, Serialize};
 
 use super::{AmountBounds, InputTerms, LateTerms, RecipientApprovals};
+use crate::follow_up::FollowUpConsent;
 use crate::list_change::InputRows;
 use crate::policy::{FloorRule, Policy};
 
@@ -28,6 +29,15 @@ enum VersionedRows {
         ExtendedTerms,
         ApprovalTerms,
         usize,
+    ),
+    /// The fields of `MinHolders`, and [`InputTerms::follow_ups`].
+    FollowUps(
+        Option<InputRows>,
+        Option<usize>,
+        ExtendedTerms,
+        ApprovalTerms,
+        usize,
+        FollowUpConsent,
     ),
 }
 
@@ -70,6 +80,10 @@ struct SignedPolicy {
     restatement_window_seconds: u32,
     #[serde(skip)]
     min_holder_count: usize,
+    #[serde(skip)]
+    follow_up_window_seconds: u32,
+    #[serde(skip)]
+    max_follow_up_count: u32,
 }
 
 fn get_policy_version() -> u32 {
@@ -96,6 +110,10 @@ impl From<InputTerms> for EncodedTerms {
             late: terms.late,
         };
         let rows = match (terms.rows, terms.max_rank) {
+            (rows, max_rank) if let Some(consent) = terms.follow_ups => {
+                let count = terms.min_holder_count;
+                VersionedRows::FollowUps(rows, max_rank, extended, latest, count, consent)
+            }
             (rows, max_rank) if terms.min_holder_count > 0 => {
                 VersionedRows::MinHolders(rows, max_rank, extended, latest, terms.min_holder_count)
             }
@@ -120,7 +138,8 @@ impl From<InputTerms> for EncodedTerms {
 
 impl From<EncodedTerms> for InputTerms {
     fn from(terms: EncodedTerms) -> Self {
-        let (mut latest, mut min_holder_count) = (ApprovalTerms::default(), 0);
+        let (mut latest, mut min_holder_count, mut follow_ups) =
+            (ApprovalTerms::default(), 0, None);
         let (rows, max_rank, extended) = match terms.rows {
             VersionedRows::None => Default::default(),
             VersionedRows::Rows(rows) => (Some(rows), None, Default::default()),
@@ -134,6 +153,10 @@ impl From<EncodedTerms> for InputTerms {
                 (latest, min_holder_count) = (fields, count);
                 (rows, max_rank, extended)
             }
+            VersionedRows::FollowUps(rows, max_rank, extended, fields, count, consent) => {
+                (latest, min_holder_count, follow_ups) = (fields, count, Some(consent));
+                (rows, max_rank, extended)
+            }
         };
         Self {
             header: terms.header,
@@ -145,6 +168,7 @@ impl From<EncodedTerms> for InputTerms {
             bounds: extended.bounds,
             approvals: latest.approvals,
             late: latest.late,
+            follow_ups,
             policy: terms.policy,
         }
     }

@@ -25,6 +25,8 @@ impl Policy {
             allow_regrouping,
             restatement_window_seconds,
             min_holder_count,
+            follow_up_window_seconds,
+            max_follow_up_count,
         } = self;
         let lacks_name =
             |own: &[String], other: &[String]| other.iter().any(|name| !own.contains(name));
@@ -42,6 +44,9 @@ impl Policy {
             || (*max_skipped_percent..other.max_skipped_percent).contains(&DEFAULT_OMITTED_PERCENT)
             || *max_removed_percent < other.max_removed_percent
             || *restatement_window_seconds < other.restatement_window_seconds
+            || (other.allows_follow_ups()
+                && (*follow_up_window_seconds < other.follow_up_window_seconds
+                    || *max_follow_up_count < other.max_follow_up_count))
             || *min_holder_count > other.min_holder_count
             || (other.allow_all_totals && !allow_all_totals)
             || (other.allow_groups && !allow_groups)
@@ -67,9 +72,13 @@ mod tests {
             allow_regrouping: true,
             restatement_window_seconds: 60,
             max_skipped_percent: 5,
+            follow_up_window_seconds: 60,
+            max_follow_up_count: 2,
             ..Policy::new_for_local_cluster()
         };
-        let restrictions: [fn(&mut Policy); 17] = [
+        let restrictions: [fn(&mut Policy); 19] = [
+            |policy| policy.follow_up_window_seconds = 59,
+            |policy| policy.max_follow_up_count = 1,
             |policy| policy.creators.clear(),
             |policy| policy.recipients.clear(),
             |policy| policy.currencies.push("EUR".to_owned()),

@@ -83,8 +83,8 @@ enum VersionedFields {
         Option<Digest>,
         bool,
     ),
-    /// The fields of `SignedSlots`, with [`Specification::has_coded_inputs`].
-    CodedInputs(
+    /// The fields of `SignedSlots`, and those that release 0.5.0 lacks.
+    InputFields(
         Option<(Duration, Duration, Alignment)>,
         bool,
         Origin,
@@ -93,16 +93,23 @@ enum VersionedFields {
         u32,
         Option<Digest>,
         bool,
+        InputFields,
     ),
+}
+
+#[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
+struct InputFields {
+    has_coded_inputs: bool,
+    list_columns: Option<ContentId>,
 }
 
 impl From<Specification> for EncodedSpecification {
     fn from(value: Specification) -> Self {
         let series =
             (value.series).map(|series| (series.period, series.max_input_age, series.alignment));
-        let signed_variant = match value.has_coded_inputs {
-            true => VersionedFields::CodedInputs,
-            false => VersionedFields::SignedSlots,
+        let input_fields = InputFields {
+            has_coded_inputs: value.has_coded_inputs,
+            list_columns: value.list_columns,
         };
         Self {
             id: value.id,
@@ -115,7 +122,20 @@ impl From<Specification> for EncodedSpecification {
             currency: value.currency,
             as_of: value.as_of,
             series: match series {
-                _ if value.has_signed_slots => signed_variant(
+                _ if value.has_signed_slots && input_fields != InputFields::default() => {
+                    VersionedFields::InputFields(
+                        series,
+                        value.waits_for_deadline,
+                        value.origin,
+                        value.is_filtered_first,
+                        value.kept_options,
+                        value.roster_version,
+                        value.list_program,
+                        value.has_fixed_minimum,
+                        input_fields,
+                    )
+                }
+                _ if value.has_signed_slots => VersionedFields::SignedSlots(
                     series,
                     value.waits_for_deadline,
                     value.origin,
@@ -176,21 +196,26 @@ impl From<Specification> for EncodedSpecification {
 
 impl From<EncodedSpecification> for Specification {
     fn from(value: EncodedSpecification) -> Self {
-        let has_coded_inputs = matches!(value.series, VersionedFields::CodedInputs(..));
+        let input_fields = match value.series {
+            VersionedFields::InputFields(.., fields) => fields,
+            _ => InputFields::default(),
+        };
         let has_fixed_minimum = matches!(
             value.series,
             VersionedFields::FixedMinimum(..)
                 | VersionedFields::SignedSlots(.., true)
-                | VersionedFields::CodedInputs(.., true)
+                | VersionedFields::InputFields(.., true, _)
         );
-        let has_signed_slots =
-            has_coded_inputs || matches!(value.series, VersionedFields::SignedSlots(..));
+        let has_signed_slots = matches!(
+            value.series,
+            VersionedFields::SignedSlots(..) | VersionedFields::InputFields(..)
+        );
         let (roster_version, list_program) = match value.series {
             VersionedFields::RosterVersion(.., version)
             | VersionedFields::FixedMinimum(.., version) => (version, None),
             VersionedFields::ListProgram(.., version, digest) => (version, Some(digest)),
             VersionedFields::SignedSlots(.., version, digest, _)
-            | VersionedFields::CodedInputs(.., version, digest, _) => (version, digest),
+            | VersionedFields::InputFields(.., version, digest, _, _) => (version, digest),
             _ => (0, None),
         };
         let (is_filtered_first, kept_options) = match &value.series {
@@ -199,7 +224,7 @@ impl From<EncodedSpecification> for Specification {
             | VersionedFields::FixedMinimum(.., is_filtered_first, options, _)
             | VersionedFields::ListProgram(.., is_filtered_first, options, _, _)
             | VersionedFields::SignedSlots(.., is_filtered_first, options, _, _, _)
-            | VersionedFields::CodedInputs(.., is_filtered_first, options, _, _, _) => {
+            | VersionedFields::InputFields(.., is_filtered_first, options, _, _, _, _) => {
                 (*is_filtered_first, options.clone())
             }
             fields => (
@@ -226,7 +251,7 @@ impl From<EncodedSpecification> for Specification {
             | VersionedFields::FixedMinimum(series, waits_for_deadline, origin, ..)
             | VersionedFields::ListProgram(series, waits_for_deadline, origin, ..)
             | VersionedFields::SignedSlots(series, waits_for_deadline, origin, ..)
-            | VersionedFields::CodedInputs(series, waits_for_deadline, origin, ..) => {
+            | VersionedFields::InputFields(series, waits_for_deadline, origin, ..) => {
                 (series, waits_for_deadline, origin)
             }
         };
@@ -242,7 +267,8 @@ impl From<EncodedSpecification> for Specification {
             min_bank_count: value.min_bank_count,
             has_fixed_minimum,
             has_signed_slots,
-            has_coded_inputs,
+            has_coded_inputs: input_fields.has_coded_inputs,
+            list_columns: input_fields.list_columns,
             currency: value.currency,
             as_of: value.as_of,
             series: series.map(|(period, max_input_age, alignment)| Series {
@@ -278,6 +304,7 @@ pub(super) mod tests {
             has_coded_inputs: false,
             list_program: None,
             counterparties: None,
+            list_columns: None,
             recipients: Vec::new(),
             roster_version: 0,
             suppliers: BankSet::with_all(1),

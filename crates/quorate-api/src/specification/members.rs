@@ -3,7 +3,7 @@
 use quorate_types::ids::{BankId, BankSet};
 use quorate_types::roster::Roster;
 
-use super::{Specification, SpecificationError};
+use super::{Origin, Specification, SpecificationError};
 
 impl Specification {
     /// Returns the version of `roster` that the creator used.
@@ -18,9 +18,9 @@ impl Specification {
     }
 
     /// Returns whether the job is over whichever banks the roster has. A user's program names its banks,
-    /// and a restatement has those of its source.
+    /// and a restatement or a follow-up has those of its source.
     pub fn follows_roster(&self) -> bool {
-        self.is_report() && self.get_restatement().is_none()
+        self.is_report() && self.get_source().is_none()
     }
 
     /// Returns the suppliers of a job with `bank_count` slots, removed banks included.
@@ -54,16 +54,18 @@ impl Specification {
 
     /// Returns those of the job's `suppliers` that submit to it.
     pub fn select_submitters(&self, suppliers: BankSet) -> BankSet {
-        (self.get_restatement()).map_or(suppliers, |restatement| {
-            BankSet::from_iter([restatement.bank])
-        })
+        match &self.origin {
+            Origin::Creation | Origin::Amendment(_) => suppliers,
+            Origin::Restatement(restatement) => BankSet::from_iter([restatement.bank]),
+            Origin::FollowUp(_) => BankSet::default(),
+        }
     }
 
     /// Returns the fewest inputs of a job that has `supplier_count` suppliers. A minimum of all banks
     /// stays one of all banks, so a change of the roster never permits a report that omits one.
     pub fn get_required_count(&self, supplier_count: usize) -> usize {
         match self.min_bank_count {
-            count if self.get_restatement().is_some() => count,
+            count if self.get_source().is_some() => count,
             _ if self.requires_all_banks() => supplier_count,
             count => count.min(supplier_count),
         }

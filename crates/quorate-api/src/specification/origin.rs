@@ -1,4 +1,4 @@
-//! Amendments and restatements, which derive a specification from another.
+//! Amendments, restatements and follow-ups, which derive a specification from another.
 
 use std::time::Duration;
 
@@ -8,6 +8,7 @@ use quorate_types::time::Timestamp;
 use serde::{Deserialize, Serialize};
 
 use super::{Definition, JobInstance, KeptOptions, Series, Specification, SpecificationError};
+use crate::follow_up::FollowUp;
 use crate::job_id::JobId;
 
 /// Where a specification comes from. The variant index is the format version.
@@ -20,6 +21,8 @@ pub enum Origin {
     Amendment(Amendment),
     /// It repeats a finished occurrence with one bank's input corrected.
     Restatement(Restatement),
+    /// It asks another question of the inputs of a finished job.
+    FollowUp(FollowUp),
 }
 
 /// The position of a specification in the history of its series.

@@ -19,6 +19,7 @@ use crate::client::reservation::{reserve_and_propose, weaken_refusal};
 use crate::definition::amendment::{AmendmentCheck, AmendmentOptions, ListSource};
 use crate::definition::content::{restore_unchunked_list, store_content};
 use crate::definition::creation::{JobParameters, await_completion, find_repeated_program};
+use crate::definition::follow_up::check_follow_up;
 use crate::definition::options::parse_time;
 use crate::definition::restatement::RestatementOptions;
 use crate::definition::{amendment, restatement};
@@ -123,6 +124,9 @@ impl<E: Environment> Client<E> {
                 .run_blocking(move || owned.build_specification(&roster, creator, &policy, None))
         };
         let (mut specification, mut program, content) = build_job(roster).await?;
+        if let Some(source) = &parameters.source {
+            check_follow_up(self, source, (&specification, &program, &content), deadline).await?;
+        }
         let create = || async {
             let upload = store_content(self, &content, deadline);
             reserve_and_propose(self, &specification, &program, upload, deadline).await
@@ -285,31 +289,40 @@ impl<E: Environment> Client<E> {
         deadline: Timestamp,
     ) -> Result<Vec<JobStatus>, ClientError> {
         self.follow_epochs(|client| async move {
-            if let Some(limit) = options
-                .limit
-                .filter(|limit| !(1..=MAX_LISTED_JOB_COUNT).contains(limit))
-            {
-                let cause = format!("expected 1 to {MAX_LISTED_JOB_COUNT}, got {limit}");
-                return Err(ClientError::InvalidOption("limit", cause));
-            }
-            let mut filter = JobFilter {
-                id: options.series.clone(),
-                since: parse_time("since", options.since.as_deref())?,
-                until: parse_time("until", options.until.as_deref())?,
-                state: match options.collecting {
-                    true => StateFilter::Collecting,
-                    false => StateFilter::Any,
-                },
-                max_count: options.limit,
-                ..JobFilter::default()
-            };
-            if let Some(id) = &options.after {
-                let (_, instance) = read_schedule(&client, id, false, deadline).await?;
-                filter.after = Some((instance.get_opening_time(), instance.get_id()));
-            }
+            let filter = client.build_filter(options, deadline).await?;
             list_filtered_jobs(&client, filter, deadline).await
         })
         .await
+    }
+
+    pub(super) async fn build_filter(
+        &self,
+        options: &ListOptions,
+        deadline: Timestamp,
+    ) -> Result<JobFilter, ClientError> {
+        if let Some(limit) = options
+            .limit
+            .filter(|limit| !(1..=MAX_LISTED_JOB_COUNT).contains(limit))
+        {
+            let cause = format!("expected 1 to {MAX_LISTED_JOB_COUNT}, got {limit}");
+            return Err(ClientError::InvalidOption("limit", cause));
+        }
+        let mut filter = JobFilter {
+            id: options.series.clone(),
+            since: parse_time("since", options.since.as_deref())?,
+            until: parse_time("until", options.until.as_deref())?,
+            state: match options.collecting {
+                true => StateFilter::Collecting,
+                false => StateFilter::Any,
+            },
+            max_count: options.limit,
+            ..JobFilter::default()
+        };
+        if let Some(id) = &options.after {
+            let (_, instance) = read_schedule(self, id, false, deadline).await?;
+            filter.after = Some((instance.get_opening_time(), instance.get_id()));
+        }
+        Ok(filter)
     }
 
     /// Creates a job with the inputs of the occurrence `source`, to which only one bank submits.

@@ -5,6 +5,7 @@ pub(crate) mod audit;
 mod clock;
 pub(crate) mod epochs;
 mod export_batch;
+mod follow_ups;
 mod inputs;
 mod jobs;
 pub(crate) mod reservation;
@@ -223,6 +224,9 @@ impl<E: Environment> Client<E> {
 
     /// Checks `job` against this bank's policy, as every submission does.
     pub fn check_policy(&self, job: &Job) -> Result<(), ClientError> {
+        if job.instance.get_specification().get_follow_up().is_some() {
+            return Err(Refusal::FollowUpInput(job.get_id()).into());
+        }
         if let Some(restatement) = job.instance.get_specification().get_restatement() {
             if self.roster.get_bank(self.member) != Some(restatement.bank) {
                 return Err(Refusal::NotCorrectingBank(job.get_id()).into());

@@ -4,6 +4,7 @@
 
 use std::time::Duration;
 
+use quorate_api::follow_up::FollowUpRefusal;
 use quorate_api::job_id::JobId;
 use quorate_api::refusal::Refusal;
 use quorate_api::request::{RequestBody, ReservationState, ResponseBody};
@@ -148,15 +149,24 @@ pub(crate) fn weaken_refusal(activity: &'static str, error: ClientError) -> Clie
         ClientError::Refused(
             refusal @ (Refusal::ClockSkew
             | Refusal::NotRestatable(_)
+            | Refusal::FollowUp(..)
             | Refusal::RestatementWindow(..)
             | Refusal::Storage(_)
             | Refusal::TooManyJobs),
-        ) => ClientError::Timeout {
-            is_disconnected: false,
-            activity,
-            answer_count: 0,
-            refusal: Some(refusal),
-        },
+        ) if refusal.get_follow_up_rule().is_none_or(|rule| {
+            matches!(
+                rule,
+                FollowUpRefusal::Unfinished | FollowUpRefusal::Window(_)
+            )
+        }) =>
+        {
+            ClientError::Timeout {
+                is_disconnected: false,
+                activity,
+                answer_count: 0,
+                refusal: Some(refusal),
+            }
+        }
         error => error,
     }
 }

@@ -5,10 +5,10 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures_util::stream::{self, StreamExt, TryStreamExt};
 use quorate_api::content_id::ContentId;
-use quorate_api::limits::MAX_LIST_CHUNK_BYTES;
+use quorate_api::limits::{MAX_COUNTERPARTY_LIST_BYTES, MAX_LIST_CHUNK_BYTES};
 use quorate_api::request::{RequestBody, ResponseBody};
 use quorate_api::stored_list::{Blob, EncodedList};
-use quorate_files::CounterpartyList;
+use quorate_files::{CounterpartyList, KeptColumns};
 use quorate_types::ids::encode_value;
 use quorate_types::time::Timestamp;
 
@@ -33,6 +33,8 @@ pub(crate) struct JobContent {
     pub(crate) program: Bytes,
     pub(crate) list: Option<EncodedList>,
     pub(crate) tables: Vec<Bytes>,
+    /// See [`quorate_api::specification::Specification::list_columns`].
+    pub(crate) columns: Option<Bytes>,
 }
 
 /// Stores `content` at a quorum. A chunk or a large list goes only to the parties that ask for it.
@@ -52,7 +54,20 @@ pub(crate) async fn store_content<E: Environment>(
     let offer = (root.filter(|(id, _)| id.size_bytes >= MIN_OFFERED_LIST_BYTES))
         .map(|(id, _)| RequestBody::OfferList(id.digest, [&batch[..1], &batch[2..]].concat()))
         .filter(|offer| offer.get_upload_size_bytes() <= MAX_OFFER_BYTES);
-    store_batch(client, batch, offer, deadline).await?;
+    let store_columns = async {
+        match &content.columns {
+            Some(data) => {
+                store_blob(
+                    client,
+                    (ContentId::from_bytes(data), data.clone()),
+                    deadline,
+                )
+                .await
+            }
+            None => Ok(()),
+        }
+    };
+    tokio::try_join!(store_batch(client, batch, offer, deadline), store_columns)?;
     // The parties check only that they still hold the program, so no table may be older than it.
     while !tables.is_empty() {
         let (batch, rest) = tables.split_at(count_batched_blobs(tables, 1));
@@ -92,17 +107,38 @@ async fn store_chunks<E: Environment>(
     max_concurrent_count: usize,
     deadline: Timestamp,
 ) -> Result<(), ClientError> {
-    let store_chunk = |(id, data): Blob| async move {
-        let offer = RequestBody::OfferList(id.digest, Vec::new());
-        store_batch(client, &[data], Some(offer), deadline).await?;
-        client
-            .progress
-            .record_activity(client.environment.get_time());
-        Ok(())
-    };
     (stream::iter(chunks.to_vec()).map(Ok))
-        .try_for_each_concurrent(max_concurrent_count, store_chunk)
+        .try_for_each_concurrent(max_concurrent_count, |chunk| {
+            store_blob(client, chunk, deadline)
+        })
         .await
+}
+
+/// Sends a blob to the parties that lack it.
+async fn store_blob<E: Environment>(
+    client: &Client<E>,
+    (id, data): Blob,
+    deadline: Timestamp,
+) -> Result<(), ClientError> {
+    let offer = RequestBody::OfferList(id.digest, Vec::new());
+    store_batch(client, &[data], Some(offer), deadline).await?;
+    client
+        .progress
+        .record_activity(client.environment.get_time());
+    Ok(())
+}
+
+/// Returns the blob of `columns` for a job with `currency`, unless there are none.
+pub(crate) fn encode_columns(mut columns: KeptColumns, currency: Option<&str>) -> Option<Bytes> {
+    currency.inspect(|currency| columns.apply_currency(currency));
+    while !columns.is_empty() {
+        let data = encode_value(&columns);
+        if data.len() as u64 <= MAX_COUNTERPARTY_LIST_BYTES {
+            return Some(data.into());
+        }
+        columns.drop_largest_column().then_some(())?;
+    }
+    None
 }
 
 async fn store_batch<E: Environment>(

@@ -7,7 +7,9 @@ use bytes::Bytes;
 use quorate_api::content_id::ContentId;
 use quorate_api::job_id::JobId;
 use quorate_api::limits::MAX_DURATION;
+use quorate_api::plan::Plan;
 use quorate_api::policy::Policy;
+use quorate_api::refusal::Refusal;
 use quorate_api::request::{RequestBody, ResponseBody};
 use quorate_api::specification::{
     Definition, KeptOptions, Origin, Recipient, Series, Specification, find_list_program,
@@ -15,7 +17,7 @@ use quorate_api::specification::{
 };
 use quorate_api::stored_list::{ListEncoder, StoredList};
 use quorate_circuit::Program;
-use quorate_files::{CounterpartyList, ListFileOptions, ResolvedReport};
+use quorate_files::{CounterpartyList, KeptColumns, ListFileOptions, ResolvedReport};
 use quorate_math::{CodedScheme, MAX_PRSS_PARTY_COUNT};
 use quorate_types::ids::{MemberId, encode_value};
 use quorate_types::roster::Roster;
@@ -23,7 +25,7 @@ use quorate_types::signed::Signed;
 use quorate_types::time::Timestamp;
 
 use crate::client::{Client, get_member_name};
-use crate::definition::content::JobContent;
+use crate::definition::content::{JobContent, encode_columns};
 use crate::error::ClientError;
 use crate::host::environment::Environment;
 use crate::programs::report;
@@ -48,6 +50,10 @@ pub struct JobParameters {
     pub counterparties: Option<Arc<CounterpartyList>>,
     /// The options that the list was read with. A series keeps them for its amendments.
     pub list_options: ListFileOptions,
+    /// The further columns of the list, which a set keeps.
+    pub list_columns: Arc<KeptColumns>,
+    /// Makes the job a follow-up of this plan. See [`Client::create_follow_up`].
+    pub source: Option<Arc<Plan>>,
     /// Makes the job a set of these reports. `program` is then the report that has their defaults.
     pub reports: Arc<[ResolvedReport]>,
     /// The roster names of the recipients. If empty, the creator is the only one. A user's program
@@ -81,6 +87,8 @@ impl JobParameters {
             program,
             counterparties: None,
             list_options: ListFileOptions::default(),
+            list_columns: Arc::default(),
+            source: None,
             reports: Arc::default(),
             recipients: Vec::new(),
             deadline: DEFAULT_DEADLINE,
@@ -179,13 +187,21 @@ impl JobParameters {
             parameters.select_algorithm(roster.get_parameters(), roster.get_bank_count());
         }
         let program = Bytes::from(encode_value(&self.program));
-        let list = self.counterparties.map(|list| {
-            let get_row = |index| {
-                let row = list.get_counterparty(index);
-                (row.id, row.name, row.group_id)
-            };
-            ListEncoder::new(list.len(), get_row).encode_list(replaced_list)
-        });
+        let columns = encode_columns(
+            Arc::unwrap_or_clone(self.list_columns),
+            self.currency.as_deref(),
+        );
+        // The source of a follow-up keeps its list stored.
+        let list = self
+            .counterparties
+            .filter(|_| self.source.is_none())
+            .map(|list| {
+                let get_row = |index| {
+                    let row = list.get_counterparty(index);
+                    (row.id, row.name, row.group_id)
+                };
+                ListEncoder::new(list.len(), get_row).encode_list(replaced_list)
+            });
         // Consecutive reports over different sets of banks differ by the amounts of those banks.
         let suppliers = find_suppliers(&self.program, roster);
         let default_bank_count = match self.series {
@@ -202,6 +218,7 @@ impl JobParameters {
                 && (self.has_coded_inputs).unwrap_or_else(|| prefers_coded_inputs(roster)),
             list_program: find_list_program(&self.program),
             counterparties: list.as_ref().map(|list| list.root.0),
+            list_columns: columns.as_deref().map(ContentId::from_bytes),
             recipients,
             roster_version: roster.get_version(),
             suppliers,
@@ -219,6 +236,11 @@ impl JobParameters {
         };
         let min_fresh_count = specification.get_min_fresh_count(roster.get_parameters().threshold);
         specification.min_bank_count = specification.min_bank_count.max(min_fresh_count);
+        if let Some(source) = &self.source {
+            (source.check_banks(roster))
+                .map_err(|refusal| Refusal::FollowUp(source.job.get_id(), Box::new(refusal)))?;
+            specification = source.build_follow_up(specification);
+        }
         specification.validate_fields(roster)?;
         let validated = specification.decode_program(roster, &program)?;
         if let Program::Custom(program) = &validated {
@@ -234,6 +256,7 @@ impl JobParameters {
                 program,
                 list,
                 tables,
+                columns,
             },
         ))
     }

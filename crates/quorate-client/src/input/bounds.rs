@@ -132,13 +132,17 @@ fn check_groups(
     }
 }
 
-/// Checks the grouping by sign, which has the largest net amounts of all groupings.
+/// Returns 0 or 1 if the positive or the negative amounts add up to `limit`. No grouping has larger net amounts.
+pub(crate) fn find_excessive_sign(amounts: &[i64], is_floored: bool, limit: u128) -> Option<usize> {
+    let mut totals = Zeroizing::new([0; 2]);
+    for &amount in amounts.iter().filter(|&&amount| amount > 0 || !is_floored) {
+        totals[usize::from(amount < 0)] += u128::from(amount.unsigned_abs());
+    }
+    totals.iter().position(|&total| total >= limit)
+}
+
 fn check_gross_amounts(amounts: &[i64], is_floored: bool, limit: u128) -> Result<(), ClientError> {
-    let signs = RowMap::new(
-        amounts.iter().map(|&amount| Some(usize::from(amount < 0))),
-        2,
-    );
-    match find_excessive_group(&signs, amounts, is_floored, limit) {
+    match find_excessive_sign(amounts, is_floored, limit) {
         Some(index) => Err(ClientError::InvalidInput(format!(
             "the sum of the {} net amounts is not below {} in absolute value, which a series with large \
              groups requires because an amendment can regroup a carried input",

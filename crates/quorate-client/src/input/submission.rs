@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use quorate_api::bundle::BundleError;
+use quorate_api::follow_up::FollowUpConsent;
 use quorate_api::input_terms::InputTerms;
 use quorate_api::input_upload::{InputFormat, InputUpload};
 use quorate_api::job_id::JobId;
@@ -29,7 +30,7 @@ use crate::client::Client;
 use crate::error::ClientError;
 use crate::host::environment::Environment;
 use crate::input::amounts_tag::AmountsFingerprint;
-use crate::input::bounds::check_bounds;
+use crate::input::bounds::{check_bounds, find_excessive_sign};
 use crate::input::commit::{Commit, ProposalOutcome};
 use crate::input::file_opening::FileOpening;
 use crate::input::group_floor::mark_salt;
@@ -92,6 +93,7 @@ pub struct StoredInput {
     terms: Option<Arc<Signed<InputTerms>>>,
     has_skipped_ids: bool,
     exceeds_missed_list: bool,
+    exceeds_gross_limit: bool,
     is_replacement: bool,
     /// See [`InputRecord::missed_occurrence`].
     missed_occurrence: Option<u32>,
@@ -171,6 +173,7 @@ impl StoredInput {
         let flags = SkippedIds {
             has_skipped_ids: self.has_skipped_ids || keeps_flag,
             exceeds_missed_list: self.exceeds_missed_list,
+            exceeds_gross_limit: self.exceeds_gross_limit,
         };
         let cause = "the slot's status has no `flag_key`";
         let key =
@@ -188,8 +191,11 @@ impl StoredInput {
 
     /// Returns whether this input refuses a job that the last input of the slot accepts.
     fn has_stricter_policy(&self) -> bool {
-        (self.terms.as_ref().zip(self.status.saved_policy.as_ref()))
-            .is_some_and(|(terms, saved)| terms.value.to_listed_policy().is_stricter_than(saved))
+        // An input to a single job has terms only for follow-ups.
+        self.status.saved_policy.as_ref().is_some_and(|saved| {
+            (self.terms.as_ref())
+                .is_none_or(|terms| terms.value.to_listed_policy().is_stricter_than(saved))
+        })
     }
 
     /// Returns whether the slot is open, and its last input does not commit to the required file.
@@ -324,10 +330,12 @@ pub(crate) async fn upload_input<'a, E: Environment>(
         status = read_status(false).await?;
         check_approvals(client, job, status.approved_version)?;
     }
-    let bounds = check_bounds(client, job, amounts, status.slot_count, deadline).await?;
-    let recipients =
-        (job.instance.occurrence).map(|_| split_recipients(client, status.approved_version));
-    let terms = recipients.transpose()?.map(|(policy, approvals)| {
+    let bounds = check_bounds(client, job, amounts.clone(), status.slot_count, deadline).await?;
+    let needs_terms = job.instance.occurrence.is_some()
+        || FollowUpConsent::new(&job.instance, &job.program, &client.policy).is_some();
+    let recipients = needs_terms.then(|| split_recipients(client, status.approved_version));
+    let terms = recipients.transpose()?.map(|(mut policy, approvals)| {
+        (policy.programs).extend(job.approved_program.map(|digest| digest.to_string()));
         let terms = InputTerms {
             bounds,
             approvals: Some(approvals),
@@ -341,6 +349,9 @@ pub(crate) async fn upload_input<'a, E: Environment>(
             terms,
         ))
     });
+    let exceeds_gross_limit = (terms.iter().flat_map(|terms| &terms.value.follow_ups))
+        .filter_map(|consent| consent.gross_limit_hundredths)
+        .any(|limit| find_excessive_sign(&amounts, false, limit.into()).is_some());
     let amounts_tag = fingerprint.create_tag(mark_salt(bundle.header.digest));
     let opening = (source.clone())
         .map(|file| FileOpening::new(&commitment_identity, digest, amounts_tag, file));
@@ -355,6 +366,7 @@ pub(crate) async fn upload_input<'a, E: Environment>(
             .filter(|_| options.needs_proof && options.is_replacement),
         has_skipped_ids,
         exceeds_missed_list: job.exceeds_missed_list,
+        exceeds_gross_limit,
         is_replacement: options.is_replacement,
         missed_occurrence: job.missed_occurrence,
         status,

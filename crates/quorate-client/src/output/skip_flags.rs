@@ -33,7 +33,7 @@ pub(super) fn decrypt_flags(
             Some(flag) => decrypt_byte(bank, &flag.ciphertext).map(SkippedIds::from_byte),
             None => Some(SkippedIds {
                 has_skipped_ids: plan.inputs[bank].as_ref()?.skip_flag.get_plain_flag()?,
-                exceeds_missed_list: false,
+                ..SkippedIds::default()
             }),
         })
         .collect()

@@ -61,6 +61,7 @@ impl JobParameters {
             list,
             reports,
             options: list_options,
+            columns,
             ..
         } = list.into();
         let top_count = if options.has_all_totals {
@@ -83,6 +84,7 @@ impl JobParameters {
             counterparties: Some(Arc::new(list)),
             reports: reports.into(),
             list_options,
+            list_columns: Arc::new(columns),
             ..Self::new(id, Program::Report(parameters))
         })
     }

@@ -5,11 +5,12 @@ use std::sync::Arc;
 use bytes::Bytes;
 use quorate_api::content_id::ContentId;
 use quorate_api::job_id::JobId;
+use quorate_api::plan::JobFailure;
 use quorate_api::refusal::Refusal;
-use quorate_api::specification::{SpecificationError, decode_table, get_table_id};
+use quorate_api::specification::{JobInstance, SpecificationError, decode_table, get_table_id};
 use quorate_circuit::Program;
 use quorate_circuit::report::{ReportMapping, ReportParameters, ReportSet, SetReport};
-use quorate_files::{ListCells, ReportDefinition, ResolvedReport};
+use quorate_files::{KeptColumns, ListCells, ReportDefinition, ResolvedReport};
 use quorate_types::ids::{MemberId, PartyId, encode_value};
 use quorate_types::roster::Roster;
 use quorate_types::time::Timestamp;
@@ -19,7 +20,9 @@ use crate::error::ClientError;
 use crate::host::environment::Environment;
 use crate::output::result::{JobResult, build_result, reconstruct_view};
 use crate::output::stale_inputs::add_list_changes;
-use crate::state::job::{Job, download_content, download_job, read_instance};
+use crate::state::job::{
+    Job, download_content, download_job, download_through_cache, read_instance,
+};
 
 /// One report of a set, with its table.
 pub(crate) struct LoadedReport {
@@ -180,10 +183,36 @@ pub(crate) async fn get_named_result<E: Environment>(
     let result = build_result(client, job, view);
     let bank_count = result.certificate.plan.inputs.len();
     let report = decode_report(client, &result.job, report, table, bank_count).await?;
+    check_gross_limits(client, &result, (&report.parameters, Some(index)))?;
     Ok(JobResult {
         set_report: Some(Arc::new(report)),
         ..add_list_changes(client, result, deadline).await?
     })
+}
+
+/// Refuses the `report` of a follow-up if it relies on a gross limit that an input exceeds. Only its recipients know that.
+fn check_gross_limits<E: Environment>(
+    client: &Client<E>,
+    result: &JobResult,
+    report: (&ReportParameters, Option<u8>),
+) -> Result<(), ClientError> {
+    let exceeds_limit =
+        |bank: usize| result.skip_flags[bank].is_none_or(|flags| flags.exceeds_gross_limit);
+    let plan = &result.certificate.plan;
+    match plan.job.get_specification().get_follow_up() {
+        Some(_)
+            if plan
+                .check_flagged_bounds(&client.roster, report, exceeds_limit)
+                .is_err() =>
+        {
+            let cause = "a total may have overflowed, because the amounts of a bank are too large for groups of this size";
+            Err(ClientError::JobFailed(
+                plan.job.get_id(),
+                JobFailure::Execution(cause.to_owned()),
+            ))
+        }
+        _ => Ok(()),
+    }
 }
 
 async fn decode_report<E: Environment>(
@@ -211,13 +240,14 @@ pub struct JobTables {
     /// The job.
     pub job: Job,
     reports: Vec<ResolvedReport>,
+    columns: KeptColumns,
 }
 
 impl JobTables {
-    /// Returns the job's list with every cell that the job uses.
+    /// Returns the job's list with every cell that the job uses or keeps.
     pub fn list_cells(&self) -> Result<ListCells<'_>, ClientError> {
         let mut cells = ListCells::new(self.job.require_counterparties()?);
-        cells.add_reports(&self.reports);
+        cells.add_reports(&self.reports, &self.columns);
         if let Some(list) = self
             .job
             .get_custom_program()
@@ -260,5 +290,28 @@ pub(crate) async fn download_tables<E: Environment>(
             });
         }
     }
-    Ok(JobTables { job, reports })
+    let columns = download_columns(client, party, &job.instance, deadline).await?;
+    Ok(JobTables {
+        job,
+        reports,
+        columns,
+    })
+}
+
+/// Downloads the further columns of the list of `job`, first from `party`.
+pub(crate) async fn download_columns<E: Environment>(
+    client: &Client<E>,
+    party: PartyId,
+    job: &JobInstance,
+    deadline: Timestamp,
+) -> Result<KeptColumns, ClientError> {
+    let Some(blob) = job.get_specification().list_columns else {
+        return Ok(KeptColumns::default());
+    };
+    let data = download_through_cache(client, &job.get_id(), blob, party, deadline).await?;
+    (client
+        .environment
+        .run_blocking(move || postcard::from_bytes(&data))
+        .await)
+        .map_err(|_| ClientError::InvalidCounterparties(job.get_id()))
 }

@@ -2,6 +2,7 @@
 
 pub(crate) mod cluster;
 mod end_times;
+pub(crate) mod follow_ups;
 pub(crate) mod job;
 pub(crate) mod job_views;
 pub(crate) mod listing;

@@ -57,6 +57,10 @@ pub struct JobStatus {
     /// The occurrence that it restates.
     #[schema(value_type = Option<String>)]
     pub restated_job: Option<JobId>,
+    /// The job whose inputs a follow-up uses.
+    #[schema(value_type = Option<String>)]
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub inputs_from: Option<JobId>,
     /// The number of layers that have been opened.
     pub layer: u32,
     /// The number of layers that are durable at 2t+1 parties.
@@ -575,6 +579,7 @@ fn merge_views<E: Environment>(
         is_cancelled: latest.failure == Some(JobFailure::Cancelled),
         is_end_of_series: latest.is_end_of_series && id.get_occurrence().is_some(),
         restated_job: latest.restated_job.clone(),
+        inputs_from: latest.inputs_from.clone(),
         layer: views.iter().map(|view| view.layer).max()?,
         committed_layer: views.iter().map(|view| view.committed_layer).max()?,
         committee: get_party_names(&committee_roster, committee.iter()),
@@ -626,6 +631,7 @@ pub(super) mod tests {
             failure: None,
             is_end_of_series: false,
             restated_job: None,
+            inputs_from: None,
             plan: None,
             layer,
             committed_layer: 0,

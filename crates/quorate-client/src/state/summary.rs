@@ -62,6 +62,9 @@ pub struct JobSummary {
     /// The only bank that submits to a restatement.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub correcting_bank: Option<String>,
+    /// The job whose inputs this follow-up uses.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub inputs_from: Option<String>,
 }
 
 /// What a concentration report discloses.
@@ -163,6 +166,8 @@ impl JobSummary {
                 .map(|amendment| amendment.number),
             restated_job: restatement.map(|restatement| restatement.source.to_string()),
             correcting_bank: restatement.map(|restatement| get_bank_name(roster, restatement.bank)),
+            inputs_from: (specification.get_follow_up())
+                .map(|follow_up| follow_up.source.to_string()),
             currency: specification.currency.clone(),
             as_of: instance.get_as_of_time().map(format_time),
             period: (specification.series).map(|series| format_duration(series.period)),

@@ -51,6 +51,8 @@ impl Directory {
                 ),
                 layer_count: (EndTimes::new(self).find_decided_layer_count(&job.get_id()))
                     .filter(|_| job.get_failure().is_none()),
+                inputs_from: (plan.value.job.get_specification().get_follow_up())
+                    .map(|follow_up| follow_up.source.clone()),
             },
             record: ContentId::from_bytes(&record),
             public_blobs: public_blobs.into_values().collect(),
@@ -108,7 +110,11 @@ impl Directory {
         {
             content.store_derived_blob(context, digest, data);
         }
-        self.history.insert_job(id, entry.summary.opened_at);
+        (self.history).insert_job(
+            id,
+            entry.summary.opened_at,
+            entry.details.inputs_from.as_ref(),
+        );
         (self.history).record_outcome(id, &entry.summary, entry.closing, entry.failure.is_some());
         self.history.remove_candidate(id);
         self.local_end_times.remove_job(context, id);

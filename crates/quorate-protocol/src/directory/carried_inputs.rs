@@ -9,7 +9,7 @@ use quorate_engine::decided_plan::Certainty;
 use quorate_types::ids::BankId;
 use quorate_types::time::Timestamp;
 
-use super::{Directory, Job, MissedOccurrences, SavedPolicies, SeriesOutcomes};
+use super::{Directory, FollowUps, Job, MissedOccurrences, SavedPolicies, SeriesOutcomes};
 
 /// The most occurrences that one request passes over.
 const MAX_SCAN_COUNT: usize = 1024;
@@ -37,6 +37,9 @@ impl<'a> CarriedInputs<'a> {
         instance: &JobInstance,
         bank: usize,
     ) -> Option<SlotValue> {
+        if instance.get_specification().get_follow_up().is_some() {
+            return FollowUps::new(self.directory).find_slot_value(&instance.definition, bank);
+        }
         if let Some(restatement) = instance.get_specification().get_restatement() {
             if restatement.bank.to_index() == bank
                 || self
@@ -143,7 +146,7 @@ impl<'a> CarriedInputs<'a> {
 
     /// Returns whether an undecided job may still take carried inputs from the plan of `id`.
     pub(super) fn is_carry_source(&self, id: &JobId) -> bool {
-        if self.directory.open_jobs.is_restated(id) {
+        if self.directory.open_jobs.is_source(id) {
             return true;
         }
         for successor in std::iter::successors(id.get_successor(), JobId::get_successor) {

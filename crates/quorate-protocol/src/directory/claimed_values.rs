@@ -14,18 +14,18 @@ use quorate_types::time::Timestamp;
 
 use super::closing::EndSupport;
 use super::members::{is_contestable_key, is_roster_key};
-use super::{Cancellations, Directory, GROUP_PREFIX, JobId, JobRegister, JobRegisters};
+use super::{Cancellations, Directory, FollowUps, GROUP_PREFIX, JobId, JobRegister, JobRegisters};
 use crate::context::Context;
 
 /// The variant index of [`SlotValue::Fresh`].
 const FRESH_VARIANT: u8 = 0;
 
-/// Returns whether the register `key` is part of a plan or decides a roster, so that a peer's decision needs witnesses.
+/// Returns whether the register `key` is part of a plan or of a budget, or decides a roster, so that a peer's decision needs witnesses.
 pub(crate) fn needs_directory_witnesses(key: &RegisterKey) -> bool {
     is_contestable_key(key)
         || matches!(
             find_job_register(key),
-            Some(JobRegister::Closing | JobRegister::Slot { .. })
+            Some(JobRegister::Closing | JobRegister::Slot { .. } | JobRegister::FollowUp { .. })
         )
 }
 
@@ -59,9 +59,12 @@ pub(crate) fn select_directory_requirement(key: &RegisterKey, value: &[u8]) -> P
         return ProofRequirement::Always;
     }
     match find_job_register(key) {
-        Some(JobRegister::Definition | JobRegister::Amendment { .. } | JobRegister::Closing) => {
-            ProofRequirement::Always
-        }
+        Some(
+            JobRegister::Definition
+            | JobRegister::Amendment { .. }
+            | JobRegister::Closing
+            | JobRegister::FollowUp { .. },
+        ) => ProofRequirement::Always,
         Some(JobRegister::Slot { position, .. }) => match value.first() {
             Some(&FRESH_VARIANT) => ProofRequirement::ExceptEndorsedReceipt,
             // A party may copy any endorsed end, so only a register with a single valid one is exempt.
@@ -137,9 +140,16 @@ impl ValueVerifier<'_> {
                 || (self.directory.jobs.get(id))
                     .is_some_and(|job| job.get_end_support(register) > EndSupport::None)
         };
+        let follow_ups = FollowUps::new(self.directory);
         Verdict::from_proof(match register {
-            JobRegister::Definition => postcard::from_bytes(value)
-                .is_ok_and(|definition| self.directory.verify_definition(id, &definition)),
+            JobRegister::Definition => postcard::from_bytes(value).is_ok_and(|definition| {
+                self.directory.verify_definition(id, &definition)
+                    && (definition.value.specification.get_follow_up().is_none()
+                        || follow_ups.find_paid_source(&definition).is_some())
+            }),
+            JobRegister::FollowUp { position } => {
+                follow_ups.verify_entry((id, position), value, now) == Some(true)
+            }
             JobRegister::Amendment { .. } => self.directory.verify_chain_value(id, value, now),
             JobRegister::Closing => match postcard::from_bytes(value) {
                 Ok(closing @ Closing::Run { key_epoch, .. }) => {

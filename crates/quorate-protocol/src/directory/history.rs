@@ -32,6 +32,9 @@ pub struct SeriesOutcomes {
     pub expiry_times: Vec<(BankId, Timestamp)>,
 }
 
+/// The opening time and the ID of a job.
+type PageKey = (Reverse<Timestamp>, Option<JobId>);
+
 /// The due time and the ID of an ended job.
 type DueKey = (Timestamp, JobId);
 
@@ -48,7 +51,9 @@ struct OutcomeIndex {
 #[derive(Default)]
 pub(crate) struct History {
     /// In the order of a page.
-    jobs: BTreeSet<(Reverse<Timestamp>, Option<JobId>)>,
+    jobs: BTreeSet<PageKey>,
+    /// The follow-ups among them, with their sources.
+    follow_ups: BTreeMap<PageKey, JobId>,
     /// By series.
     outcomes: BTreeMap<Option<JobId>, OutcomeIndex>,
     /// By cancelled series, the occurrence that has ended it.
@@ -63,9 +68,22 @@ fn get_series(id: &JobId) -> Option<JobId> {
     id.get_occurrence().map(|_| id.with_occurrence(None))
 }
 
+fn find_page_start(filter: &JobFilter) -> (Bound<PageKey>, Bound<PageKey>) {
+    let until = (filter.until).map(|time| (Reverse(Timestamp(time.0.saturating_sub(1))), None));
+    let after = (filter.after.clone()).map(|(time, id)| (Reverse(time), Some(id)));
+    let start = until.max(after).map_or(Bound::Unbounded, Bound::Excluded);
+    (start, Bound::Unbounded)
+}
+
+fn select_job<'a>(filter: &JobFilter, (time, id): &'a PageKey) -> Option<&'a JobId> {
+    id.as_ref().filter(|id| filter.is_in_range(time.0, id))
+}
+
 impl History {
-    pub(super) fn insert_job(&mut self, id: &JobId, opened_at: Timestamp) {
-        self.jobs.insert((Reverse(opened_at), Some(id.clone())));
+    pub(super) fn insert_job(&mut self, id: &JobId, opened_at: Timestamp, source: Option<&JobId>) {
+        let key = (Reverse(opened_at), Some(id.clone()));
+        (self.follow_ups).extend(source.map(|source| (key.clone(), source.clone())));
+        self.jobs.insert(key);
     }
 
     pub(super) fn record_outcome(
@@ -110,8 +128,9 @@ impl History {
 
     /// Removes a deleted job. The jobs that became due before it are expected to be deleted too.
     pub(super) fn remove_job(&mut self, id: &JobId, opened_at: Timestamp) {
-        self.jobs.remove(&(Reverse(opened_at), Some(id.clone())));
-
+        let key = (Reverse(opened_at), Some(id.clone()));
+        self.jobs.remove(&key);
+        self.follow_ups.remove(&key);
         self.remove_candidate(id);
         if self.final_occurrences.get(&get_series(id)) == Some(id) {
             self.final_occurrences.remove(&get_series(id));
@@ -131,6 +150,7 @@ impl History {
 
     /// Adds an ended job that can be archived from the wall time `time` on.
     pub(super) fn insert_candidate(&mut self, id: &JobId, time: Timestamp) {
+        self.remove_candidate(id);
         self.candidate_times.insert(id.clone(), time);
         self.candidates.insert((time, id.clone()));
     }
@@ -153,11 +173,14 @@ impl History {
 
     /// Returns the jobs within the times of `filter`, in the order of a page.
     pub(super) fn iter_page(&self, filter: &JobFilter) -> impl Iterator<Item = &JobId> {
-        let until = (filter.until).map(|time| (Reverse(Timestamp(time.0.saturating_sub(1))), None));
-        let after = (filter.after.clone()).map(|(time, id)| (Reverse(time), Some(id)));
-        let start = until.max(after).map_or(Bound::Unbounded, Bound::Excluded);
-        (self.jobs.range((start, Bound::Unbounded)))
-            .map_while(|(time, id)| id.as_ref().filter(|id| filter.is_in_range(time.0, id)))
+        (self.jobs.range(find_page_start(filter))).map_while(|key| select_job(filter, key))
+    }
+
+    /// Like [`Self::iter_page`], for the follow-ups of the jobs that `filter` names.
+    pub(super) fn iter_follow_ups(&self, filter: &JobFilter) -> impl Iterator<Item = &JobId> {
+        (self.follow_ups.range(find_page_start(filter)))
+            .map_while(|(key, source)| Some((select_job(filter, key)?, source)))
+            .filter_map(|(id, source)| filter.has_id(source).then_some(id))
     }
 
     /// Returns the outcomes of the single jobs and of each series.
@@ -233,7 +256,7 @@ mod tests {
         let jobs = [(3, "a"), (2, "b"), (2, "c"), (1, "d"), (0, "e")]
             .map(|(time, id)| (Timestamp(time), id.parse::<JobId>().unwrap()));
         jobs.iter()
-            .for_each(|(time, id)| history.insert_job(id, *time));
+            .for_each(|(time, id)| history.insert_job(id, *time, None));
         let list_times = || (0..5).map(|time| Some(Timestamp(time))).chain([None]);
         for after in jobs.iter().cloned().map(Some).chain([None]) {
             for (since, until) in

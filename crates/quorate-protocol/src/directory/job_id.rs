@@ -11,6 +11,7 @@ const CLOSING: u8 = 1;
 const SLOT: u8 = 2;
 const RESTATEMENT: u8 = 3;
 const AMENDMENT: u8 = 4;
+const FOLLOW_UP: u8 = 5;
 const PREPARATION: u8 = 64;
 const END_TIME: u8 = 65;
 const INHERITED_OUTCOME: u8 = 66;
@@ -40,6 +41,8 @@ pub(crate) enum JobRegister {
     Amendment { position: u32 },
     /// Decides the ID of one of the jobs that may restate an occurrence.
     Restatement { position: u32 },
+    /// Decides an entry in the budget of the follow-ups of a single job or a series.
+    FollowUp { position: u32 },
     /// Decides when the job ended.
     EndTime,
     /// Decides how the job has ended in the previous roster epoch.
@@ -90,6 +93,7 @@ impl JobRegister {
             Self::Closing => (CLOSING, [0; 3]),
             Self::Slot { bank, position } => (SLOT, [position, bank as u32, 0]),
             Self::Restatement { position } => (RESTATEMENT, [position, 0, 0]),
+            Self::FollowUp { position } => (FOLLOW_UP, [position, 0, 0]),
             Self::Amendment { position } => (AMENDMENT, [position, 0, 0]),
             Self::Preparation {
                 compiler_version,
@@ -136,6 +140,7 @@ impl JobRegister {
                 position,
             },
             (RESTATEMENT, [position, 0, 0]) => Self::Restatement { position },
+            (FOLLOW_UP, [position, 0, 0]) => Self::FollowUp { position },
             (AMENDMENT, [position, 0, 0]) => Self::Amendment { position },
             (PREPARATION, [amendment_count, attempt, compiler_version]) => Self::Preparation {
                 compiler_version,

@@ -90,6 +90,13 @@ impl Directory {
     ) -> bool {
         let is_decided = self.take_steps(context, content, id);
         self.index_open_job(id);
+        (self.changed_jobs).extend(self.waiting_follow_ups.take_follow_ups(id));
+        if let Some(job) = self.jobs.get(id).filter(|job| job.get_plan().is_none())
+            && let Some(follow_up) = job.instance.get_specification().get_follow_up()
+            && job.instance.occurrence.is_none()
+        {
+            self.waiting_follow_ups.add_follow_up(&follow_up.source, id);
+        }
         is_decided
     }
 
@@ -257,7 +264,9 @@ impl Directory {
         if let Some(entry) = self.archive.get_entry(id) {
             job.record_outcome(context.now, entry.get_failure(id.get_report()).cloned());
         } else if id.get_report().is_none() {
-            self.history.insert_job(id, job.instance.get_opening_time());
+            let follow_up = job.instance.get_specification().get_follow_up();
+            let source = follow_up.map(|follow_up| &follow_up.source);
+            (self.history).insert_job(id, job.instance.get_opening_time(), source);
         }
         job.keep_definition(context.now, content);
         self.skipped_queue.add_job(&job);

@@ -16,6 +16,7 @@ mod deadlines;
 mod end_times;
 #[cfg(test)]
 pub(crate) mod fixture;
+mod follow_ups;
 mod history;
 mod inheritance;
 mod input_refusals;
@@ -72,6 +73,8 @@ use self::closing_window::ClosingWindow;
 use self::deadlines::PassedDeadlines;
 use self::end_times::EndTimeProposals;
 pub(crate) use self::end_times::EndTimes;
+use self::follow_ups::WaitingFollowUps;
+pub(crate) use self::follow_ups::{FollowUps, Payment};
 use self::history::History;
 pub use self::history::SeriesOutcomes;
 pub(crate) use self::inheritance::{
@@ -111,7 +114,7 @@ pub struct DirectoryConfig {
     /// How long the results of a job are kept after it became due. The default yields to a longer period of the cluster.
     #[serde(with = "humantime_serde")]
     pub retention: Duration,
-    /// How long the inputs of an ended job are kept after its end, and after its restatement window.
+    /// How long the inputs of an ended job are kept after its end, and after its windows for restatements and follow-ups.
     #[serde(with = "humantime_serde")]
     pub archive_delay: Duration,
     /// How often the PRSS keys are replaced; `None` keeps the first keys.
@@ -187,6 +190,7 @@ pub(crate) struct Directory {
     /// The jobs that must be removed, because an amendment or an archive entry replaces them.
     superseded_jobs: BTreeSet<JobId>,
     chain_ends: ChainEnds,
+    waiting_follow_ups: WaitingFollowUps,
 }
 
 impl Directory {
@@ -227,6 +231,7 @@ impl Directory {
             position: LogPosition::default(),
             superseded_jobs: BTreeSet::new(),
             chain_ends: ChainEnds::new(members.get_roster().get_version()),
+            waiting_follow_ups: WaitingFollowUps::default(),
             early_jobs: BTreeSet::new(),
             roster: members.get_roster().clone(),
             members,
@@ -301,7 +306,10 @@ impl Directory {
             // The last occurrence stays in memory, and stands for its series.
             if !plan.closing.is_end_of_series() {
                 let is_run = matches!(plan.closing, Closing::Run { .. });
-                let window_end = plan.get_restatement_deadline().filter(|_| is_run);
+                let window_end = (plan.get_restatement_deadline().filter(|_| is_run)).max(
+                    plan.get_follow_up_deadline()
+                        .filter(|_| is_run && !has_failed),
+                );
                 (self.history).insert_candidate(id, window_end.unwrap_or_default());
             }
         }

@@ -17,7 +17,7 @@ struct IndexKeys {
     /// No amendment chain has to end for the job before this wall time.
     chain_end_at: Option<Timestamp>,
     is_ending: bool,
-    restated_job: Option<JobId>,
+    source: Option<JobId>,
 }
 
 impl IndexKeys {
@@ -36,8 +36,7 @@ impl IndexKeys {
             chain_end_at: (instance.occurrence.filter(|_| job.get_report().is_none()))
                 .map(find_chain_end),
             is_ending: job.ends.closing_support > EndSupport::None,
-            restated_job: (specification.get_restatement())
-                .map(|restatement| restatement.source.clone()),
+            source: specification.get_source().cloned(),
         }
     }
 }
@@ -48,8 +47,8 @@ pub(super) struct OpenJobs {
     deadlines: BTreeSet<(Timestamp, JobId)>,
     chain_ends: BTreeSet<(Timestamp, JobId)>,
     ending_jobs: BTreeSet<JobId>,
-    /// By restated job, the number of its open restatements.
-    restatements: BTreeMap<JobId, usize>,
+    /// By source, the number of its open restatements and follow-ups.
+    source_counts: BTreeMap<JobId, usize>,
 }
 
 impl OpenJobs {
@@ -63,8 +62,8 @@ impl OpenJobs {
         self.deadlines.insert((keys.deadline, id.clone()));
         (self.chain_ends).extend(keys.chain_end_at.map(|time| (time, id.clone())));
         self.ending_jobs.extend(keys.is_ending.then(|| id.clone()));
-        if let Some(source) = &keys.restated_job {
-            *self.restatements.entry(source.clone()).or_default() += 1;
+        if let Some(source) = &keys.source {
+            *self.source_counts.entry(source.clone()).or_default() += 1;
         }
         self.jobs.insert(id.clone(), keys);
     }
@@ -74,8 +73,8 @@ impl OpenJobs {
         self.deadlines.remove(&(keys.deadline, id.clone()));
         (self.chain_ends).remove(&(keys.chain_end_at.unwrap_or_default(), id.clone()));
         self.ending_jobs.remove(id);
-        let (source, count) = self.restatements.remove_entry(&keys.restated_job?)?;
-        (self.restatements).extend((count > 1).then_some((source, count - 1)));
+        let (source, count) = self.source_counts.remove_entry(&keys.source?)?;
+        (self.source_counts).extend((count > 1).then_some((source, count - 1)));
         Some(())
     }
 
@@ -102,9 +101,9 @@ impl OpenJobs {
         self.ending_jobs.iter()
     }
 
-    /// Returns whether an open job restates the job `id`.
-    pub(super) fn is_restated(&self, id: &JobId) -> bool {
-        self.restatements.contains_key(id)
+    /// Returns whether an open job takes its inputs from the job `id`.
+    pub(super) fn is_source(&self, id: &JobId) -> bool {
+        self.source_counts.contains_key(id)
     }
 
     /// Returns whether the indexes have the present state of `job`. See [`Self::update_job`].

@@ -59,6 +59,9 @@ impl Directory {
         &'a self,
         filter: &'a JobFilter,
     ) -> Box<dyn Iterator<Item = &'a JobId> + 'a> {
+        if filter.selects_follow_ups {
+            return Box::new(self.history.iter_follow_ups(filter));
+        }
         let Some(id) = &filter.id else {
             return Box::new(self.history.iter_page(filter));
         };

@@ -20,8 +20,8 @@ pub(crate) struct ReadableInput {
     pub urgency: Urgency,
     /// Whether a job whose deadline has passed waits for it.
     pub is_overdue: bool,
-    /// Whether every job that has it has found it too old, so that only an amendment can bring it back.
-    pub is_expired: bool,
+    /// Whether only an amendment of the maximum age, or a follow-up that does not exist yet, can read it.
+    pub is_optional: bool,
     /// The size of one party's explicit shares, or 0 until the job's program is known.
     pub size_bytes: usize,
 }
@@ -30,7 +30,7 @@ impl ReadableInput {
     /// Returns whether the change to `successor`, and then the erasure of the old shares, wait for its bank's approval.
     /// Any other input moves only if the approval arrives before that erasure.
     pub(crate) fn awaits_approval(&self, successor: &Roster) -> bool {
-        !self.is_expired
+        !self.is_optional
             && !(successor.get_change()).is_some_and(|change| change.drops_unapproved_inputs)
     }
 }
@@ -62,11 +62,13 @@ pub(crate) fn list_readable_inputs(
         let mut records = (job.iter_saved_inputs())
             .filter(|(_, record)| is_selected(record.bundle.header.digest))
             .peekable();
-        let Some(urgency) = records
-            .peek()
-            .and_then(|_| find_input_urgency(directory, id, job))
-        else {
+        if records.peek().is_none() {
             continue;
+        }
+        let (urgency, is_optional) = match find_input_urgency(directory, id, job) {
+            Some(urgency) => (urgency, false),
+            None if allows_follow_ups(job) => (Urgency::LOWEST, true),
+            None => continue,
         };
         // A decided plan keeps the banks that were removed later.
         let suppliers = urgency.is_awaited().then(|| job.get_suppliers());
@@ -80,14 +82,13 @@ pub(crate) fn list_readable_inputs(
                     bank,
                     urgency,
                     is_overdue: false,
-                    is_expired: true,
+                    is_optional: true,
                     size_bytes: layout
                         .map_or(0, |layout| DealtBundle::get_upload_size_bytes(layout)),
                 });
             input.urgency = input.urgency.min(urgency);
-            input.is_expired &= (job.get_slots()[bank.to_index()].find_end(Certainty::Decided))
-                .record
-                .is_none();
+            let end = job.get_slots()[bank.to_index()].find_end(Certainty::Decided);
+            input.is_optional &= is_optional || end.record.is_none();
             input.is_overdue |= urgency.is_awaited() && now >= job.instance.get_deadline();
         }
     }
@@ -135,6 +136,13 @@ fn find_input_urgency(directory: &Directory, id: &JobId, job: &Job) -> Option<Ur
             reader.unwrap_or(job).instance.get_deadline().0,
         ));
     }
-    (is_run && id.get_occurrence().is_some() && plan.get_restatement_deadline().is_some())
-        .then_some(Urgency::LOWEST)
+    (is_run && plan.get_restatement_deadline().is_some()).then_some(Urgency::LOWEST)
+}
+
+/// Like a restatement window, this lasts until `job` is archived.
+fn allows_follow_ups(job: &Job) -> bool {
+    job.get_plan().is_some_and(|plan| {
+        plan.value.closing.get_key_epoch().is_some()
+            && plan.value.get_follow_up_deadline().is_some()
+    })
 }

@@ -32,6 +32,7 @@ pub(crate) fn build_plan() -> Plan {
         is_filtered_first: false,
         has_fixed_minimum: false,
         has_signed_slots: false,
+        list_columns: None,
         has_coded_inputs: false,
         list_program: None,
         kept_options: Default::default(),
@@ -139,6 +140,7 @@ fn register_keys_and_values_keep_their_format() {
             },
             "40050601",
         ),
+        (JobRegister::FollowUp { position: 5 }, "05050000"),
         (JobRegister::EndTime, "41000000"),
         (JobRegister::Outcome, "80000000"),
         (

@@ -12,7 +12,8 @@ use crate::directory::Job;
 ///
 /// An input of release 0.2.0 or earlier has none, because it may have another encoding.
 pub(super) fn find_rows_key(job: &Job, bank: usize, record: &InputRecord) -> Option<Digest> {
-    let rows = record.get_terms().and_then(|terms| terms.rows);
+    // All inputs to a single job have its rows, and only some have terms.
+    let rows = (record.occurrence.and(record.get_terms())).and_then(|terms| terms.rows);
     let holder_rule = job.input_layouts.as_ref()?.holder_rule;
     let batch_index = holder_rule.map(|rule| rule.get_batch_index(bank));
     (!is_earlier_tag(record.amounts_tag))

@@ -56,6 +56,9 @@ pub(super) fn commit_input(
     let Some(job) = job else {
         return Ok(None);
     };
+    if job.instance.get_specification().get_follow_up().is_some() {
+        return Err(Refusal::FollowUpInput(id.clone()));
+    }
     if (job.instance.get_specification().get_restatement())
         .is_some_and(|restatement| restatement.bank != bank)
     {

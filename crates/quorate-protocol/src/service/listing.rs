@@ -51,7 +51,8 @@ impl PageRequests {
         }
         let directory = &resources.directory;
         // An occurrence that has not opened has no result.
-        let needs_schedule = matches!(filter.state, StateFilter::Any | StateFilter::Collecting);
+        let needs_schedule = matches!(filter.state, StateFilter::Any | StateFilter::Collecting)
+            && !filter.selects_follow_ups;
         let is_incomplete = !directory.is_current()
             || (needs_schedule
                 && MissedOccurrences::new(directory)
@@ -71,9 +72,9 @@ fn list_collecting_jobs(
     filter: &JobFilter,
 ) -> Vec<JobView> {
     let is_selected = |(id, job): &(&JobId, &Job)| {
-        let has_id = |selected: &JobId| selected == *id || *selected == id.with_occurrence(None);
         id.get_report().is_none()
-            && filter.id.as_ref().is_none_or(has_id)
+            && filter.has_id(id)
+            && !filter.selects_follow_ups
             && filter.is_in_range(job.instance.get_opening_time(), id)
             && has_opened(context, job)
     };
@@ -137,7 +138,9 @@ fn list_jobs(
             .filter(|view| !has_ended_earlier(view.finished_at))
     });
     // A skipped occurrence cannot get a result, so the other filters omit it.
-    let queued_jobs = (filter.state == StateFilter::Any && filter.backdated_ends_since.is_none())
+    let queued_jobs = (filter.state == StateFilter::Any
+        && filter.backdated_ends_since.is_none()
+        && !filter.selects_follow_ups)
         .then(|| MissedOccurrences::new(directory).iter_queued_occurrences(filter));
     let queued_views =
         (queued_jobs.into_iter().flatten()).map(|job| build_queued_view(context, directory, &job));

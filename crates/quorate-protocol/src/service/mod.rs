@@ -3,6 +3,7 @@
 mod capacity;
 mod corrections;
 mod end_times;
+mod follow_ups;
 mod held_content;
 mod held_inputs;
 mod input_commit;
@@ -37,6 +38,7 @@ use quorate_types::roster::{LiveRoster, Roster};
 use self::capacity::Reservations;
 use self::corrections::{amend_series, read_amendment_register, read_newest_inputs};
 use self::end_times::decide_end_times;
+use self::follow_ups::{read_allowance, read_source_plan};
 use self::held_content::lacks_content;
 use self::held_inputs::AwaitedInputs;
 use self::input_commit::commit_input;
@@ -297,6 +299,8 @@ impl Service {
             | RequestBody::GetLateSlot(job)
             | RequestBody::InspectLateSlot(job)
             | RequestBody::GetNewestInputs(job)
+            | RequestBody::GetSourcePlan(job)
+            | RequestBody::GetAllowance(job)
             | RequestBody::CommitInput { job, .. }
             | RequestBody::CancelJob(job, _)
             | RequestBody::GetResult(job)
@@ -514,6 +518,10 @@ impl Service {
             RequestBody::GetLateSlot(_) => read_slot(context, resources, (id, member), true),
             RequestBody::InspectLateSlot(_) => inspect_late_slot(context, resources, (id, member)),
             RequestBody::GetNewestInputs(_) => read_newest_inputs(&resources.directory, member, id),
+            RequestBody::GetSourcePlan(_) => read_source_plan(&resources.directory, member, id),
+            RequestBody::GetAllowance(_) => {
+                read_allowance(context, &resources.directory, member, id)
+            }
             RequestBody::CommitInput {
                 position,
                 proposal,

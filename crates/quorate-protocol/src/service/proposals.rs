@@ -16,7 +16,9 @@ use super::corrections::{check_restatement, reserve_restatement};
 
 use super::reads::{Outcome, read_definition};
 use crate::context::Context;
-use crate::directory::{Cancellation, Cancellations, Directory, JobRegister, SeriesProposer};
+use crate::directory::{
+    Cancellation, Cancellations, Directory, FollowUps, JobRegister, Payment, SeriesProposer,
+};
 use crate::runs::{Resources, Runs};
 
 /// Checks a creation or an amendment before any party proposes it, so that a refusal is final.
@@ -37,7 +39,15 @@ pub(super) fn reserve_jobs(
             }
             Some(roster @ ResponseBody::Roster(_)) => return Ok(Some(roster)),
             None if !resources.directory.has_recovered_decisions() => return Ok(None),
-            None if check_creation(context, &resources.directory, member, definition)? => {}
+            None if check_creation(context, &resources.directory, member, definition)? => {
+                if let Payment::Unknown = check_payment(context, &resources.directory, definition)?
+                {
+                    resources
+                        .directory
+                        .request_payment(definition, Payment::Unknown);
+                    return Ok(None);
+                }
+            }
             _ => return Ok(Some(ResponseBody::Busy)),
         }
     }
@@ -73,6 +83,12 @@ pub(super) fn create_job(
     if !reserve_restatement(context, resources, specification)? {
         return Ok(Some(ResponseBody::Busy));
     }
+    let payment = check_payment(context, &resources.directory, definition)?;
+    if !matches!(payment, Payment::Paid) {
+        resources.directory.request_payment(definition, payment);
+        *is_started = false;
+        return Ok(None);
+    }
     resources.propose_value(
         context,
         (&specification.id, JobRegister::Definition),
@@ -90,8 +106,8 @@ fn read_creation(
     definition: &Signed<Definition>,
 ) -> Outcome {
     let specification = &definition.value.specification;
-    if let Some(restatement) = specification.get_restatement()
-        && !(resources.directory).load_job(context, &mut resources.content, &restatement.source)?
+    if let Some(source) = specification.get_source()
+        && !(resources.directory).load_job(context, &mut resources.content, source)?
     {
         return Ok(Some(ResponseBody::Busy));
     }
@@ -134,6 +150,14 @@ fn check_creation(
         return Err(Refusal::ClockSkew);
     }
     check_restatement(directory, now, member, specification)
+}
+
+fn check_payment(
+    context: &Context,
+    directory: &Directory,
+    definition: &Signed<Definition>,
+) -> Result<Payment, Refusal> {
+    FollowUps::new(directory).check_creation(definition, context.get_wall_time())
 }
 
 /// Cancels a job or an occurrence. For a series, cancels its first occurrence that is not due.

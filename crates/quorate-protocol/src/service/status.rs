@@ -132,6 +132,7 @@ pub(super) fn build_queued_view(
         has_result: false,
         is_end_of_series: false,
         restated_job: None,
+        inputs_from: None,
         plan: None,
         layer: 0,
         committed_layer: 0,
@@ -288,6 +289,7 @@ pub(super) fn build_archived_view(
         has_result,
         is_end_of_series: entry.closing.is_end_of_series(),
         restated_job: entry.restated_job,
+        inputs_from: entry.details.inputs_from,
         plan: Some(plan),
         layer,
         committed_layer,
@@ -452,6 +454,8 @@ pub(super) fn build_view(
             .is_some_and(|closing| closing.is_end_of_series()),
         restated_job: (job.instance.get_specification().get_restatement())
             .map(|restatement| restatement.source.clone()),
+        inputs_from: (job.instance.get_specification().get_follow_up())
+            .map(|follow_up| follow_up.source.clone()),
         plan: job.get_plan().map(|plan| plan.digest),
         layer,
         committed_layer,

@@ -162,7 +162,11 @@ pub(super) fn create_client_config(
 ) -> Result<(), ClusterError> {
     let config = ClientConfig {
         membership: build_membership_config(options),
-        policy: Policy::new_for_local_cluster().with_added_clients(roster),
+        policy: Policy {
+            follow_up_window_seconds: 3600,
+            max_follow_up_count: 8,
+            ..Policy::new_for_local_cluster().with_added_clients(roster)
+        },
         consent: PartyConsent::new(roster),
     };
     Ok(create_toml_file(

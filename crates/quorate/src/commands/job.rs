@@ -12,6 +12,7 @@ use serde::Serialize;
 use super::connection::ConnectionOptions;
 use super::job_correction::{AmendCommand, RestateCommand};
 use super::job_creation::CreateCommand;
+use super::job_follow_ups::FollowUpsCommand;
 use super::job_result::ResultCommand;
 use super::job_trace::TraceCommand;
 use super::output::{print_progress, print_result};
@@ -33,7 +34,7 @@ pub enum JobCommand {
         /// Print the job's program file instead, to review it
         #[arg(long, conflicts_with = "json")]
         program: bool,
-        /// Print the job's counterparty list instead, as CSV, with every cell that the job uses
+        /// Print the job's counterparty list instead, as CSV, with every cell that the job uses or keeps
         #[arg(long, conflicts_with_all = ["json", "program"])]
         counterparties: bool,
     },
@@ -45,6 +46,10 @@ pub enum JobCommand {
     Result(ResultCommand),
     /// List jobs by series and time, newest first
     List(ListCommand),
+    /// List what has been asked of saved inputs, newest first
+    FollowUps(FollowUpsCommand),
+    /// Show which follow-ups the inputs of a finished job allow, and how many remain
+    Budget(JobQuery),
     /// Cancel a job or one occurrence before it is due, or end a series
     Cancel {
         /// The job, the occurrence ID@N, or the series
@@ -54,7 +59,7 @@ pub enum JobCommand {
     },
 }
 
-/// The arguments of `job show` and `job status`.
+/// The arguments of `job show`, `job status` and `job budget`.
 #[derive(clap::Args)]
 pub struct JobQuery {
     /// The job; the ID of a series names the occurrence that opened last
@@ -71,6 +76,18 @@ pub struct JobQuery {
 pub struct ListCommand {
     /// List only this job, or the occurrences of this series
     id: Option<JobId>,
+    #[command(flatten)]
+    page: PageOptions,
+    /// Print a JSON array of the objects of `job status`
+    #[arg(long)]
+    json: bool,
+    #[command(flatten)]
+    connection: ConnectionOptions,
+}
+
+/// Selects one page of a list of jobs.
+#[derive(clap::Args)]
+pub(super) struct PageOptions {
     /// List only jobs that opened at or after this UTC time
     #[arg(long, value_name = "TIME")]
     since: Option<String>,
@@ -83,11 +100,27 @@ pub struct ListCommand {
     /// The size of the page
     #[arg(long, value_name = "N", default_value_t = MAX_LISTED_JOB_COUNT)]
     limit: usize,
-    /// Print a JSON array of the objects of `job status`
-    #[arg(long)]
-    json: bool,
-    #[command(flatten)]
-    connection: ConnectionOptions,
+}
+
+impl PageOptions {
+    pub(super) fn to_list_options(&self, series: Option<JobId>) -> ListOptions {
+        ListOptions {
+            series,
+            since: self.since.clone(),
+            until: self.until.clone(),
+            after: self.after.clone(),
+            limit: Some(self.limit),
+            ..ListOptions::default()
+        }
+    }
+
+    pub(super) fn report_full_page<'a>(&self, mut ids: impl Iterator<Item = &'a JobId>) {
+        if let Some(last) = ids.nth(self.limit - 1) {
+            print_progress(format_args!(
+                "The page is full; continue with --after={last}"
+            ));
+        }
+    }
 }
 
 #[derive(Serialize)]
@@ -130,6 +163,11 @@ impl JobCommand {
             Self::Trace(command) => command.run_command(),
             Self::Result(command) => command.run_command(),
             Self::List(command) => command.run_command(),
+            Self::FollowUps(command) => command.run_command(),
+            Self::Budget(query) => query.connection.run_with_client(async |client, deadline| {
+                let budget = client.get_follow_up_budget(&query.id, deadline).await?;
+                Ok(print_result(&format_record(&budget, query.json)?)?)
+            }),
             Self::Cancel { id, connection } => {
                 connection.run_with_client(async |client, deadline| {
                     client.cancel_job(&id, deadline).await?;
@@ -144,14 +182,7 @@ impl JobCommand {
 impl ListCommand {
     fn run_command(self) -> anyhow::Result<()> {
         self.connection.run_with_client(async |client, deadline| {
-            let options = ListOptions {
-                series: self.id,
-                since: self.since,
-                until: self.until,
-                after: self.after,
-                limit: Some(self.limit),
-                ..ListOptions::default()
-            };
+            let options = self.page.to_list_options(self.id);
             let statuses = client.list_job_page(&options, deadline).await?;
             statuses.iter().take(1).for_each(report_missing_quorum);
             let text = if self.json {
@@ -168,12 +199,7 @@ impl ListCommand {
                 format_table(header, statuses.iter().map(format_job))
             };
             print_result(&text)?;
-            if let Some(last) = statuses.get(self.limit - 1) {
-                print_progress(format_args!(
-                    "The page is full; continue with --after={}",
-                    last.id
-                ));
-            }
+            (self.page).report_full_page(statuses.iter().map(|status| &status.id));
             Ok(())
         })
     }

@@ -4,7 +4,9 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use quorate_api::job_id::JobId;
-use quorate_client::{Job, JobOptions, JobState, ListSource, NetworkClient, format_time};
+use quorate_client::{
+    FollowUpOptions, Job, JobOptions, JobState, ListSource, NetworkClient, format_time,
+};
 use quorate_files::{FileError, ReportDefinition, parse_file};
 use quorate_types::time::Timestamp;
 
@@ -16,6 +18,24 @@ use super::program::read_program;
 
 /// The limit for the status of a job that exists, which only adds to the message of a success.
 const STATUS_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// The options that a follow-up takes from its source, or has no use for.
+const SOURCE_OPTIONS: [&str; 14] = [
+    "deadline",
+    "wait_for_deadline",
+    "every",
+    "min_banks",
+    "currency",
+    "as_of",
+    "counterparties",
+    "sheet",
+    "columns",
+    "all_totals",
+    "round_to",
+    "floor",
+    "min_holders",
+    "coded_inputs",
+];
 
 /// The arguments of `job create`.
 #[derive(clap::Args)]
@@ -52,6 +72,9 @@ pub struct CreateCommand {
     /// Run this program file instead of the concentration report; with inputs by ID, it needs --counterparties
     #[arg(long, value_name = "FILE", conflicts_with_all = ["reports", "top", "all_totals", "round_to", "floor", "min_holders", "coded_inputs"])]
     program: Option<PathBuf>,
+    /// Run --reports or --program on the saved inputs and the list of this finished job; every bank must have consented
+    #[arg(long, value_name = "SOURCE", conflicts_with_all = SOURCE_OPTIONS)]
+    inputs_from: Option<JobId>,
     #[command(flatten)]
     connection: ConnectionOptions,
     #[command(flatten)]
@@ -63,7 +86,7 @@ pub struct CreateCommand {
 #[command(next_help_heading = "Report")]
 struct ReportArguments {
     /// The counterparty list: counterparty_id, name and, to add up connected ones, group_id
-    #[arg(long, value_name = "FILE", required_unless_present = "program")]
+    #[arg(long, value_name = "FILE", required_unless_present_any = ["program", "inputs_from"])]
     counterparties: Option<PathBuf>,
     /// Read the list from this sheet of a workbook
     #[arg(long, value_name = "NAME")]
@@ -110,8 +133,40 @@ pub(super) fn read_list(path: &Path) -> Result<ListSource, FileError> {
 }
 
 impl CreateCommand {
+    fn create_follow_up(mut self, inputs_from: JobId) -> anyhow::Result<()> {
+        let options = read_within_timeout(&mut self.connection.timeout, move || {
+            Ok(FollowUpOptions {
+                inputs_from,
+                reports: self
+                    .report
+                    .reports
+                    .as_deref()
+                    .map(read_reports)
+                    .transpose()?,
+                top: self.report.top,
+                recipients: self.recipients,
+            })
+        })?;
+        self.connection.run_with_client(async |client, deadline| {
+            let job = client
+                .create_follow_up(&self.id, &options, deadline)
+                .await?;
+            let specification = job.instance.get_specification();
+            print_progress(format_args!(
+                "Job {} uses the inputs of {} banks from {}",
+                self.id,
+                specification.min_bank_count,
+                specification.get_source().unwrap_or(&options.inputs_from)
+            ));
+            Ok(())
+        })
+    }
+
     /// Runs the command.
     pub fn run_command(mut self) -> anyhow::Result<()> {
+        if let Some(source) = self.inputs_from.take() {
+            return self.create_follow_up(source);
+        }
         let mut options = JobOptions {
             deadline: self.deadline,
             wait_for_deadline: self.wait_for_deadline,

@@ -15,6 +15,7 @@ mod input_manifest;
 mod job;
 mod job_correction;
 mod job_creation;
+mod job_follow_ups;
 mod job_result;
 mod job_trace;
 mod key;

@@ -285,8 +285,8 @@ fn a_bank_that_is_no_recipient_reviews_the_cells_that_a_set_uses() {
     let outcome = cluster.run_as(to_party(2), "job show set --counterparties");
     let expected = "counterparty_id,name,sector,parent_id,limit,reports\n\
         A,Alpha,energy,C,4.00,top | energy | parents | breaches\n\
-        B,Beta,,B,7.50,top | parents | breaches\n\
+        B,Beta,retail,B,7.50,top | parents | breaches\n\
         C,Gamma,energy,C,2.00,top | energy | parents | breaches\n\
-        D,Delta,,B,100.00,top | parents | breaches\n";
+        D,Delta,retail,B,100.00,top | parents | breaches\n";
     assert_eq!(outcome.expect_success().stdout, expected);
 }

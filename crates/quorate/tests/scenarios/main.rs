@@ -12,6 +12,7 @@ mod creation;
 mod draining;
 mod earlier_archive_entries;
 mod faulty_party;
+mod follow_ups;
 mod forgery;
 mod held_inputs;
 mod key_epochs;

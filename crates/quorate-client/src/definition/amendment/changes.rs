@@ -46,6 +46,9 @@ impl AmendmentOptions {
         let (mut specification, program, content) =
             parameters.build_specification(roster, definition.signer, policy, stored_list)?;
         specification.origin = old.origin.clone();
+        if list.is_none() {
+            specification.list_columns = old.list_columns;
+        }
         if self.min_banks.is_none() {
             specification.keep_fixed_minimum(old);
         }

@@ -13,8 +13,8 @@ use serde::{Deserialize, Serialize};
 
 /// The first byte of an entry and of a record. Version 2 adds a missed range to the tombstone of an entry,
 /// and expired inputs, maximum ranks and kept options to a record. Version 3 adds skip flags to both.
-/// Version 4 adds [`EntryDetails`] to an entry, and approvals and late terms to a record.
-const FORMAT_VERSION: u8 = 4;
+/// Version 4 adds [`EntryDetails`] to an entry, and approvals and late terms to a record. Version 5 adds follow-ups to both.
+const FORMAT_VERSION: u8 = 5;
 
 pub(crate) fn encode_versioned(value: &impl Serialize) -> Bytes {
     Bytes::copy_from_slice(&encode_value(&(FORMAT_VERSION, value)))
@@ -115,6 +115,9 @@ pub(crate) struct EntryDetails {
     pub missed_times: Vec<(usize, Timestamp)>,
     /// The number of layers that was decided with the end time of a finished job.
     pub layer_count: Option<u32>,
+    /// The source of a follow-up. Without one it is omitted, as in version 4.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub inputs_from: Option<JobId>,
 }
 
 impl EntryDetails {
@@ -127,7 +130,7 @@ impl ArchiveEntry {
     /// Decodes an entry of any version.
     pub(crate) fn decode_bytes(data: &[u8]) -> Option<Self> {
         // The appended bytes stand for an omitted `skip_flags`, `restated_job` and `details`.
-        decode_versioned(&[data, &[0; 4]].concat())
+        decode_versioned(&[data, &[0; 5]].concat())
     }
 
     /// Returns the failure of the report with this index, or that of the job.
@@ -198,16 +201,17 @@ pub(super) mod tests {
         let entry = build_entry(3, vec![None]);
         let tail = [0, 7, 0, 0, 0, 2, 1, 5, 0, 0, 0, 6, 0, 1, 0, 2, 0, 7];
         let fields = [&[3; 32][..], &[9, 0], &[3; 32], &tail].concat();
-        let expected = [&[4], &fields[..], &[2, 1, 1, 0, 0]].concat();
+        let expected = [&[5], &fields[..], &[2, 1, 1, 0, 0]].concat();
         assert_eq!(encode_versioned(&entry), expected);
-        for version in [0, 3, 4, 5] {
+        for version in [0, 3, 4, 5, 6] {
             let decoded = ArchiveEntry::decode_bytes(&[&[version], &expected[1..]].concat());
-            assert_eq!(decoded, matches!(version, 3 | 4).then(|| entry.clone()));
+            assert_eq!(decoded, matches!(version, 3..=5).then(|| entry.clone()));
         }
         let late_entry = ArchiveEntry {
             details: EntryDetails {
                 missed_times: vec![(1, Timestamp(2))],
                 layer_count: Some(14),
+                inputs_from: None,
             },
             ..entry.clone()
         };

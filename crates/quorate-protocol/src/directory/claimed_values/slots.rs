@@ -130,8 +130,8 @@ impl ValueVerifier<'_> {
         let is_regular = |job: &Job| !job.is_cancelled() && job.missed_range.is_none();
         let specification = job.instance.get_specification();
         let has_final_source = match job.get_id().get_predecessor() {
-            // A party that has archived the source of a restatement derives no input.
-            _ if specification.get_restatement().is_some() => {
+            // A party that has archived the source of a restatement or a follow-up derives no input.
+            _ if specification.get_source().is_some() => {
                 ![claimed, derived].contains(&&SlotValue::Closed)
             }
             Some(predecessor) => (self.directory.jobs.get(&predecessor))

@@ -276,7 +276,7 @@ mod tests {
                 bank,
                 urgency,
                 is_overdue: false,
-                is_expired: false,
+                is_optional: false,
                 size_bytes: WINDOW_BYTES / 2,
             };
             queue.inputs.insert(
