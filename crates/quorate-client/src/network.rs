@@ -26,7 +26,9 @@ use crate::error::ClientError;
 use crate::host::config_files::{ClientConfig, ConfigFiles};
 use crate::host::disk_cache::find_cache_directory;
 use crate::host::environment::{Channel, ChannelEvent, Environment};
-use crate::input::submission_turn::{count_turns, is_crowded, write_turn_count};
+use crate::input::submission_turn::{
+    count_turns, is_crowded, record_gateway_load, write_turn_count,
+};
 use crate::roster::fetcher::ChainFetcher;
 use crate::roster::own_chain::{find_own_chain, load_own_chain};
 
@@ -100,6 +102,9 @@ impl ClientSetup {
         }
         let (roster, identity) = (membership.roster, membership.identity);
         let mut client = NetworkClient::new(environment, roster, identity, self.policy)?;
+        let (roster, member) = (client.roster.clone(), client.member);
+        let record_load = move |sender_count| record_gateway_load(&roster, member, sender_count);
+        client.progress.load_observer = Some(Arc::new(record_load));
         tokio::spawn(client.start_following());
         Ok(match find_cache_directory() {
             Some(directory) => client.with_cache_directory(&directory),

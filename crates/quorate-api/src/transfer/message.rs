@@ -128,6 +128,8 @@ pub struct ForwardingStatus {
     pub forwarded_bytes: u64,
     /// Grows with the party's other transfers, while this one waits for them.
     pub activity_bytes: u64,
+    /// How many senders have uploaded through the party in the last seconds, beside its own bank.
+    pub sender_count: u32,
     /// The time until the next report.
     pub report_interval: Duration,
 }

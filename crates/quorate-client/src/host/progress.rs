@@ -15,6 +15,8 @@ pub(crate) struct Progress {
     extension: Option<(Duration, Arc<AtomicU64>)>,
     observer: Option<Observer>,
     wait_observer: Option<WaitObserver>,
+    /// Gets the number of banks that upload through a gateway.
+    pub(crate) load_observer: Option<Arc<dyn Fn(usize) + Send + Sync>>,
     /// When a party last confirmed new bytes of any upload. All clones of a client share it.
     uploaded_at: Arc<AtomicU64>,
 }

@@ -94,12 +94,16 @@ impl<'a, E: Environment> Commit<'a, E> {
         can_upload: bool,
         deadline: Timestamp,
     ) -> Result<ProposalOutcome, ClientError> {
+        (self.exchange).relay_once(upload.as_ref().and_then(Upload::get_gateway));
         if let Some(running_upload) = upload {
             let result = tokio::select! {
                 biased;
                 outcome = self.receive_outcome() => return outcome,
                 result = running_upload.finish_after_proposal(deadline) => result,
             };
+            if let Some(gateway) = running_upload.get_gateway() {
+                self.exchange.follow_gateway(gateway);
+            }
             match result {
                 // The proposal may have won its register before the job closed.
                 Err(ClientError::Refused(Refusal::JobClosed(_))) => *upload = None,
@@ -205,6 +209,7 @@ impl<'a, E: Environment> Commit<'a, E> {
             record: &record,
         };
         verify_statement(&self.client.roster, party, &statement, &signature).ok()?;
+        self.exchange.record_progress();
         self.signatures.push((record.clone(), (party, signature)));
         let matching = self.signatures.iter().filter(|(other, _)| *other == record);
         let signatures = Signatures(matching.map(|(_, signature)| *signature).collect());

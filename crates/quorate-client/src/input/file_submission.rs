@@ -18,7 +18,7 @@ use crate::host::local_steps::run_blocking;
 use crate::input::late::{SubmitOptions, ValueReader};
 use crate::input::manifest::InputSettings;
 use crate::input::submission::InputValues;
-use crate::input::submission_turn::{SubmissionQueue, count_current_turns};
+use crate::input::submission_turn::{POLL_INTERVAL, SubmissionQueue, count_current_turns};
 use crate::network::NetworkClient;
 use crate::output::audit::AuditDocument;
 use crate::state::job::Job;
@@ -244,6 +244,8 @@ impl NetworkClient {
                     running_orders.remove(&order);
                     handle_outcome(order.1, outcome);
                 }
+                // A gateway's report can add turns.
+                () = tokio::time::sleep(POLL_INTERVAL), if !ready_inputs.is_empty() => {}
                 else => return,
             }
         }

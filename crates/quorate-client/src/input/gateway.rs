@@ -24,6 +24,13 @@ pub(super) struct Gateway {
     received_bytes: u64,
 }
 
+impl Gateway {
+    fn is_silent(&self, client: &Client<impl Environment>) -> bool {
+        !(client.environment.get_connected_parties()).contains(self.party)
+            || client.environment.get_time() > self.silent_at
+    }
+}
+
 #[derive(Default)]
 pub(super) struct GatewaySelector {
     pub gateway: Option<Gateway>,
@@ -31,6 +38,8 @@ pub(super) struct GatewaySelector {
     pub failure_count: u32,
     /// The parties that have had the upload, or have not offered to take it.
     tried_parties: PartySet,
+    /// Those of them that were only silent or disconnected, and so are asked again.
+    silent_parties: PartySet,
     /// The rounds of the current search, and the time of the next.
     round_count: u32,
     next_round_at: Timestamp,
@@ -46,7 +55,15 @@ impl GatewaySelector {
     }
 
     pub(super) fn select_gateway(&mut self, client: &Client<impl Environment>, party: PartyId) {
+        if let Some(gateway) = self
+            .gateway
+            .as_ref()
+            .filter(|entry| entry.is_silent(client))
+        {
+            self.silent_parties.insert(gateway.party);
+        }
         self.leave_gateway();
+        self.silent_parties = self.silent_parties.without_party(party);
         self.tried_parties.insert(party);
         self.gateway = Some(Gateway {
             party,
@@ -118,8 +135,7 @@ impl GatewaySelector {
             }
         };
         !gateway.status.can_forward
-            || !(client.environment.get_connected_parties()).contains(gateway.party)
-            || now > gateway.silent_at
+            || gateway.is_silent(client)
             || now - gateway.progressed_at > timeout + compute_backoff(self.failure_count)
     }
 
@@ -151,7 +167,7 @@ impl GatewaySelector {
         if self.round_count > 1 {
             self.tried_parties = self.tried_parties | parties.iter().copied().collect();
         }
-        parties.into_iter().collect()
+        PartySet::from_iter(parties) | (self.silent_parties & connected)
     }
 }
 

@@ -7,14 +7,10 @@ use std::time::Duration;
 use quorate_api::job_id::JobId;
 
 use crate::host::disk_cache::find_cache_directory;
-use crate::input::turn_queue::{Turn, TurnLimits, TurnQueue, compute_position};
+use crate::input::turn_queue::{Turn, TurnQueue, compute_position};
 
 /// This many processes produce inputs faster than 1 Gbit/s carries their copies.
-const LIMITS: TurnLimits = TurnLimits {
-    count: 4,
-    saturated_count: 4,
-    is_saturated: || false,
-};
+const TURN_COUNT: usize = 4;
 const POLL_INTERVAL: Duration = Duration::from_millis(2);
 /// The processes that have the turns may be frozen.
 const MAX_WAIT: Duration = Duration::from_millis(1500);
@@ -33,7 +29,8 @@ impl ParsingTurn {
         });
         let (position, max_wait) = (compute_position(job), max_wait.min(MAX_WAIT));
         Self {
-            _turn: queue.map(|queue| queue.wait_for_turn(position, || LIMITS, max_wait, || false)),
+            _turn: queue
+                .map(|queue| queue.wait_for_turn(position, || TURN_COUNT, max_wait, || false)),
         }
     }
 }

@@ -16,10 +16,10 @@ use tokio::sync::Semaphore;
 use crate::error::ClientError;
 use crate::host::disk_cache::{DiskCache, find_cache_directory};
 use crate::host::local_steps::run_blocking;
-use crate::input::extra_turns::{read_extra_count, record_submission};
+use crate::input::extra_turns::{read_extra_count, write_extra_count};
 use crate::input::late::SubmitOptions;
 use crate::input::submission::InputValues;
-use crate::input::turn_queue::{Turn, TurnLimits, TurnQueue, compute_position};
+use crate::input::turn_queue::{Turn, TurnQueue, compute_position};
 use crate::network::NetworkClient;
 use crate::state::job::Job;
 
@@ -27,13 +27,8 @@ const MAX_TURN_COUNT: usize = 64;
 const MIN_TURN_COUNT: usize = 4;
 /// The banks without a party share this many turns. A link of 1 Gbit/s carries their inputs of 40,000 rows in 5 s.
 const CLUSTER_TURN_COUNT: usize = 2048;
-/// The further turns are taken only while the host has spare CPU time.
-const SATURATED_TURN_COUNT: usize = 6;
-/// This many yields take longer than [`MAX_YIELD_DURATION`] if several threads wait for each core.
-const YIELD_COUNT: usize = 4;
-const MAX_YIELD_DURATION: Duration = Duration::from_millis(25);
 const DIRECTORY_NAME: &str = "submissions";
-const POLL_INTERVAL: Duration = Duration::from_millis(20);
+pub(super) const POLL_INTERVAL: Duration = Duration::from_millis(20);
 /// The shares of an input take memory in proportion to its values, so a larger one counts as several.
 const VALUES_PER_PERMIT: usize = 40_000;
 
@@ -41,16 +36,29 @@ const VALUES_PER_PERMIT: usize = 40_000;
 pub(crate) fn count_turns(roster: &Roster, member: MemberId) -> usize {
     match roster.get_party(member) {
         Some(_) => MAX_TURN_COUNT,
-        None => (CLUSTER_TURN_COUNT / roster.get_bank_count().max(1))
-            .clamp(MIN_TURN_COUNT, MAX_TURN_COUNT),
+        None => divide_turns(roster.get_bank_count()),
+    }
+}
+
+fn divide_turns(bank_count: usize) -> usize {
+    (CLUSTER_TURN_COUNT / bank_count.max(1)).clamp(MIN_TURN_COUNT, MAX_TURN_COUNT)
+}
+
+/// Adds the turns that the other banks leave to `member`, if `sender_count` of them upload through one party.
+pub(crate) fn record_gateway_load(roster: &Roster, member: MemberId, sender_count: usize) {
+    let turn_count = divide_turns(sender_count.saturating_mul(roster.get_parties().len()));
+    if let Some(cache) = open_cache().filter(|_| count_turns(roster, member) < MAX_TURN_COUNT) {
+        write_extra_count(
+            &cache,
+            turn_count.saturating_sub(count_turns(roster, member)),
+        );
     }
 }
 
 /// Returns how many inputs `member` may have in progress now.
 pub(crate) fn count_current_turns(roster: &Roster, member: MemberId) -> usize {
-    open_cache().map_or(MAX_TURN_COUNT, |cache| {
-        add_extra_turns(&cache, count_turns(roster, member))
-    })
+    let turn_count = count_turns(roster, member);
+    open_cache().map_or(turn_count, |cache| add_extra_turns(&cache, turn_count))
 }
 
 fn add_extra_turns(cache: &DiskCache, turn_count: usize) -> usize {
@@ -60,27 +68,18 @@ fn add_extra_turns(cache: &DiskCache, turn_count: usize) -> usize {
     }
 }
 
-/// Returns whether `member` is one of many banks without a party.
+/// Returns whether `member` is one of many banks without a party, and the others may be submitting.
 pub(crate) fn is_crowded(roster: &Roster, member: MemberId) -> bool {
-    count_turns(roster, member) < MAX_TURN_COUNT
+    count_current_turns(roster, member) < MAX_TURN_COUNT
 }
 
 /// Lets a process submit an input until it is dropped.
 #[derive(Default)]
 pub struct SubmissionTurn {
     turn: Turn,
-    started_at: Option<Instant>,
 }
 
 impl SubmissionTurn {
-    /// Ends the turn of a submission of `client` that has succeeded. Its duration shows whether the cluster is busy.
-    pub fn finish_submission(self, client: &NetworkClient) {
-        let max_count = MAX_TURN_COUNT - count_turns(client.get_roster(), client.member);
-        if let Some((cache, time)) = open_cache().zip(self.started_at).filter(|_| max_count > 0) {
-            record_submission(&cache, time.elapsed(), max_count);
-        }
-    }
-
     /// Returns a number that differs among the host's concurrent submissions, unless this one started alone.
     pub fn get_spread_index(&self) -> Option<usize> {
         (self.turn.index > 0 || self.turn.has_waited).then_some(self.turn.index)
@@ -111,14 +110,9 @@ impl SubmissionTurn {
             directory: directory.join(DIRECTORY_NAME),
             poll_interval: POLL_INTERVAL,
         };
-        let get_limits = || TurnLimits {
-            count: add_extra_turns(&cache, count_turns(&cache)),
-            saturated_count: SATURATED_TURN_COUNT,
-            is_saturated: is_host_saturated,
-        };
+        let count_turns = || add_extra_turns(&cache, count_turns(&cache));
         Self {
-            turn: queue.wait_for_turn(compute_position(job), get_limits, max_wait, is_cancelled),
-            started_at: Some(Instant::now()),
+            turn: queue.wait_for_turn(compute_position(job), count_turns, max_wait, is_cancelled),
         }
     }
 }
@@ -178,10 +172,8 @@ impl SubmissionQueue {
         let turn = self.wait_for_turn(job.get_id(), values.values.len(), turn_count, max_wait);
         let activity = "waiting for earlier submissions";
         client.progress.report_wait(activity);
-        let (turn, _permits) = (client.run_local_step(activity, turn_deadline, turn)).await?;
-        let receipt = client.submit_input(job, values, options, deadline).await?;
-        turn.finish_submission(client);
-        Ok(receipt)
+        let (_turn, _permits) = (client.run_local_step(activity, turn_deadline, turn)).await?;
+        client.submit_input(job, values, options, deadline).await
     }
 
     /// `max_wait` bounds only the wait for other processes, which may be frozen.
@@ -203,15 +195,6 @@ impl SubmissionQueue {
         };
         (run_blocking(wait_in_queue).await, permits)
     }
-}
-
-/// Unlike the load average, this reacts at once, and only to the cores that the process may use.
-fn is_host_saturated() -> bool {
-    let started_at = Instant::now();
-    (0..YIELD_COUNT).any(|_| {
-        std::thread::yield_now();
-        started_at.elapsed() > MAX_YIELD_DURATION
-    })
 }
 
 #[cfg(test)]

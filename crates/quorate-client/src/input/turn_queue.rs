@@ -3,7 +3,6 @@
 //! A turn is the lock of a numbered file. A waiting process locks a *ticket*, a file that is named after its position, and
 //! sleeps on the lock of the ticket before it. So only the first one polls, and the wait costs the host nothing.
 
-use std::cell::LazyCell;
 use std::fs::{File, TryLockError};
 use std::io::{self, Read};
 use std::os::unix::fs::FileExt;
@@ -29,14 +28,6 @@ const EXTRA_TURN_INTERVAL: Duration = Duration::from_secs(15);
 pub(super) fn compute_position(job: &JobId) -> u64 {
     let time = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
     time.as_secs() / ARRIVAL_PERIOD.as_secs() * NAME_RANK_COUNT + job.compute_name_rank()
-}
-
-/// How many processes may have a turn.
-pub(super) struct TurnLimits {
-    pub count: usize,
-    /// The smaller count that applies while `is_saturated` holds.
-    pub saturated_count: usize,
-    pub is_saturated: fn() -> bool,
 }
 
 /// Lasts until it is dropped.
@@ -74,7 +65,7 @@ impl TurnQueue {
     pub(super) fn wait_for_turn(
         &self,
         position: u64,
-        get_limits: impl Fn() -> TurnLimits,
+        count_turns: impl Fn() -> usize,
         max_wait: Duration,
         is_cancelled: impl Fn() -> bool,
     ) -> Turn {
@@ -83,7 +74,7 @@ impl TurnQueue {
             true => Duration::ZERO,
             false => max_wait.saturating_sub(started_at.elapsed()),
         };
-        (self.join_queue(position, get_limits, get_remaining_time)).unwrap_or_else(|error| {
+        (self.join_queue(position, count_turns, get_remaining_time)).unwrap_or_else(|error| {
             tracing::debug!(directory = ?self.directory, %error, "cannot wait for a turn");
             Turn::default()
         })
@@ -92,7 +83,7 @@ impl TurnQueue {
     fn join_queue(
         &self,
         position: u64,
-        get_limits: impl Fn() -> TurnLimits,
+        count_turns: impl Fn() -> usize,
         get_remaining_time: impl Fn() -> Duration,
     ) -> io::Result<Turn> {
         let directory = self.directory.with_extension("queue");
@@ -117,7 +108,7 @@ impl TurnQueue {
                 let paths = directory.read_dir()?.flatten().map(|entry| entry.path());
                 predecessors.extend(paths.filter(|path| *path < own_path));
                 if (predecessors.is_empty() || is_stalled)
-                    && let Some(mut turn) = self.take_turn(position, get_limits(), stalls.total)?
+                    && let Some(mut turn) = self.take_turn(position, count_turns(), stalls.total)?
                 {
                     // They have left a turn unused. Without their tickets, no further process waits for them.
                     (predecessors.iter()).for_each(|path| drop(std::fs::remove_file(path)));
@@ -156,15 +147,13 @@ impl TurnQueue {
     fn take_turn(
         &self,
         position: u64,
-        limits: TurnLimits,
+        turn_count: usize,
         stall: Duration,
     ) -> io::Result<Option<Turn>> {
         let extra_count = stall.div_duration_f32(EXTRA_TURN_INTERVAL) as usize;
-        let (is_saturated, mut earlier_count) = (LazyCell::new(limits.is_saturated), 0);
-        for index in 0.. {
-            let is_reached =
-                |count| earlier_count >= count + extra_count || index >= 2 * count + extra_count;
-            if is_reached(limits.count) || (is_reached(limits.saturated_count) && *is_saturated) {
+        let mut earlier_count = 0;
+        for index in 0..2 * turn_count + extra_count {
+            if earlier_count >= turn_count + extra_count {
                 break;
             }
             let path = self.directory.join(format!("{index}.lock"));
@@ -255,12 +244,7 @@ mod tests {
     }
 
     fn wait_for_turn(queue: &TurnQueue, position: u64, count: usize) -> Turn {
-        let get_limits = || TurnLimits {
-            count,
-            saturated_count: count,
-            is_saturated: || false,
-        };
-        queue.wait_for_turn(position, get_limits, Duration::MAX, || false)
+        queue.wait_for_turn(position, || count, Duration::MAX, || false)
     }
 
     fn count_tickets(queue: &TurnQueue) -> usize {
@@ -320,31 +304,24 @@ mod tests {
     }
 
     #[test]
-    fn a_saturated_host_has_few_turns_and_a_stall_or_an_earlier_job_adds_some() -> io::Result<()> {
+    fn a_stall_or_an_earlier_job_adds_turns() -> io::Result<()> {
         let directory = tempfile::tempdir()?;
         let queue = create_queue(&directory);
         create_private_directory(&queue.directory)?;
-        let take_turns = |position, stall, is_saturated| {
-            let (count, saturated_count) = (64, 6);
-            let get_limits = || TurnLimits {
-                count,
-                saturated_count,
-                is_saturated,
-            };
+        let take_turns = |position, stall| {
             Vec::from_iter(std::iter::from_fn(|| {
-                queue.take_turn(position, get_limits(), stall).ok()?
+                queue.take_turn(position, 4, stall).ok()?
             }))
         };
         let turns = [
-            take_turns(9, Duration::ZERO, || true),
-            take_turns(9, EXTRA_TURN_INTERVAL, || true),
-            take_turns(9, Duration::ZERO, || false),
-            take_turns(8, Duration::ZERO, || false),
-            take_turns(7, Duration::ZERO, || false),
+            take_turns(9, Duration::ZERO),
+            take_turns(9, EXTRA_TURN_INTERVAL),
+            take_turns(8, Duration::ZERO),
+            take_turns(7, Duration::ZERO),
         ];
-        assert_eq!(turns.each_ref().map(Vec::len), [6, 1, 57, 64, 0]);
+        assert_eq!(turns.each_ref().map(Vec::len), [4, 1, 3, 0]);
         drop(turns);
-        assert_eq!(take_turns(9, Duration::ZERO, || true).len(), 6);
+        assert_eq!(take_turns(9, Duration::ZERO).len(), 4);
         Ok(())
     }
 }

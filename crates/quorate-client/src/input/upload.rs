@@ -71,6 +71,7 @@ pub(crate) struct Upload<'a, E: Environment> {
     is_proposed: bool,
     /// The calls of [`Self::restart_transfer`].
     restart_count: usize,
+    has_reported_load: bool,
 }
 
 impl<'a, E: Environment> Upload<'a, E> {
@@ -102,6 +103,7 @@ impl<'a, E: Environment> Upload<'a, E> {
             selector: GatewaySelector::default(),
             direct_progress_at: None,
             restart_count: 0,
+            has_reported_load: false,
             max_received_bytes: BTreeMap::new(),
             receipts: BTreeMap::new(),
             refusals: BTreeMap::new(),
@@ -162,6 +164,11 @@ impl<'a, E: Environment> Upload<'a, E> {
         }
     }
 
+    /// Returns the party that forwards the upload, which is the likeliest to be responsive.
+    pub(crate) fn get_gateway(&self) -> Option<PartyId> {
+        self.selector.gateway.as_ref().map(|entry| entry.party)
+    }
+
     fn has_quorum(&self) -> bool {
         self.receipts.len() >= self.client.get_quorum_size()
     }
@@ -169,8 +176,7 @@ impl<'a, E: Environment> Upload<'a, E> {
     /// Returns whether the bundle is about to reach the parties, and none has refused it. The own party
     /// answers within the time that the others need to store it.
     fn is_nearly_delivered(&self) -> bool {
-        let gateway = self.selector.gateway.as_ref().map(|entry| entry.party);
-        let is_local = gateway == self.client.roster.get_bank_party(self.id.bank);
+        let is_local = self.get_gateway() == self.client.roster.get_bank_party(self.id.bank);
         self.refusals.is_empty()
             && self.sender.is_leaving(&self.id)
             && !(is_local && self.receipts.is_empty())
@@ -417,7 +423,14 @@ impl<'a, E: Environment> Upload<'a, E> {
         if has_new_bytes {
             client.progress.record_uploaded_bytes(now);
         }
-        let has_progressed = self.selector.apply_status(client, party, &status);
+        if let Some((observer, report)) = (client.progress.load_observer.as_ref())
+            .zip(status.forwarding)
+            .filter(|_| !std::mem::replace(&mut self.has_reported_load, true))
+        {
+            observer(report.sender_count as usize);
+        }
+        let has_progressed = self.selector.apply_status(client, party, &status)
+            || self.receipts.len() > previous_totals.0;
         // Attempts that the parties keep refusing must not extend the deadline.
         let is_retry = self.selector.failure_count > 0 && !self.refusals.is_empty();
         if (has_new_bytes || has_progressed) && !is_retry {

@@ -126,8 +126,7 @@ impl<'a, E: Environment> Exchange<'a, E> {
         exchange
     }
 
-    /// Sends a request whose answers wait for an upload, and relays it once to the unconnected parties.
-    /// [`Self::start_timeouts`] must follow that upload.
+    /// Sends a request whose answers wait for an upload. [`Self::relay_once`] must follow, and [`Self::start_timeouts`] after that upload.
     pub(crate) fn start_without_timeouts(
         client: &'a Client<E>,
         activity: &'static str,
@@ -136,12 +135,17 @@ impl<'a, E: Environment> Exchange<'a, E> {
         let never = Timestamp(u64::MAX);
         let mut exchange = Self::start_request(client, activity, body, never);
         exchange.dial_at = None;
-        exchange.relay_request();
-        exchange.deferred_relay_at = Some(std::mem::replace(
-            &mut exchange.relay.next_attempt_at,
-            never,
-        ));
         exchange
+    }
+
+    /// Relays the request to the unconnected parties, through the upload's `gateway` if it has one.
+    pub(crate) fn relay_once(&mut self, gateway: Option<PartyId>) {
+        if let Some(party) = gateway {
+            self.relay.select_relay(party);
+        }
+        self.relay_request();
+        let never = Timestamp(u64::MAX);
+        self.deferred_relay_at = Some(std::mem::replace(&mut self.relay.next_attempt_at, never));
     }
 
     /// Sets the `deadline`, and starts to relay the request again and to add gateways in time.
@@ -264,6 +268,13 @@ impl<'a, E: Environment> Exchange<'a, E> {
             if self.deferred_relay_at.is_some() {
                 self.relay.next_attempt_at = next_attempt_at;
             }
+        }
+    }
+
+    /// Relays the request again if an upload has moved to `gateway` since.
+    pub(crate) fn follow_gateway(&mut self, gateway: PartyId) {
+        if self.relay.last_relay != Some(gateway) {
+            self.relay_through_gateway(gateway);
         }
     }
 

@@ -25,6 +25,8 @@ pub(crate) struct Relay {
     attempted_at: Option<Timestamp>,
     /// The relay of the next attempt.
     selected_relay: Option<PartyId>,
+    /// That of the last one.
+    pub(crate) last_relay: Option<PartyId>,
 }
 
 impl Relay {
@@ -36,6 +38,7 @@ impl Relay {
             nonce: None,
             attempted_at: None,
             selected_relay: None,
+            last_relay: None,
         }
     }
 
@@ -98,13 +101,16 @@ impl Relay {
         let generate_nonce = || Digest(client.environment.generate_seed()).to_prefix();
         let nonce = *self.nonce.get_or_insert_with(generate_nonce);
         // The parties that have given their final answer are the likeliest to work.
-        let mut relays = (connected - parties)
+        let relays = (connected - parties)
             .iter()
             .chain((connected & parties).iter());
+        let mut relays = Vec::from_iter(relays);
+        relays.rotate_left(self.attempt_count % connected.len().max(1));
+        relays.sort_by_key(|&party| Some(party) == self.last_relay);
         let relay = (self.selected_relay.take())
             .filter(|&party| connected.contains(party))
-            .or_else(|| relays.nth(self.attempt_count % connected.len().max(1)));
-        self.attempt_count += 1;
+            .or_else(|| relays.first().copied());
+        (self.attempt_count, self.last_relay) = (self.attempt_count + 1, relay);
         let Some(relay) = relay else {
             return 0;
         };

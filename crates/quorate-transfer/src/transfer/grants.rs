@@ -6,7 +6,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound::{Excluded, Unbounded};
 
 use quorate_api::transfer::Rank;
-use quorate_api::transfer::timeouts::{EVIDENCE_LIFETIME, QUERY_INTERVAL, TURN_TIMEOUT};
+use quorate_api::transfer::timeouts::{
+    EVIDENCE_LIFETIME, QUERY_INTERVAL, REPORT_INTERVAL, TURN_TIMEOUT,
+};
 use quorate_types::ids::BankId;
 use quorate_types::time::Timestamp;
 
@@ -21,7 +23,7 @@ const PROBE_GRANT_BYTES: u64 = 32 << 10;
 pub(super) struct WindowLimits {
     /// For granted bytes that have not arrived.
     pub window_bytes: u64,
-    /// The same for one source, unless it has delivered more in the last second.
+    /// The same for one source, unless it delivers more in a second.
     pub source_bytes: u64,
     /// The same for one transfer.
     pub transfer_bytes: u64,
@@ -75,8 +77,18 @@ struct SourceState {
     outstanding_bytes: u64,
     /// Decays so that it is about what arrived in the last second.
     recent_bytes: u64,
+    /// The first and the last arrival of the current burst.
+    burst: (Timestamp, Timestamp),
     /// Until this time the source has one grant at a time, because it has left one unused.
     distrusted_until: Timestamp,
+}
+
+impl SourceState {
+    /// Returns what the source delivers in a second, also in the first second of a burst.
+    fn estimate_rate(&self, now: Timestamp) -> u64 {
+        let duration = (now - self.burst.0).clamp(REPORT_INTERVAL, QUERY_INTERVAL);
+        (self.recent_bytes as f64 / duration.as_secs_f64()) as u64
+    }
 }
 
 pub(super) struct GrantQueue<Source> {
@@ -240,6 +252,9 @@ impl<Source: Copy + Ord> GrantQueue<Source> {
             let source = self.sources.entry(entry.source).or_default();
             source.recent_bytes += received_bytes - entry.allocation.received_bytes;
             source.distrusted_until = Timestamp::default();
+            if now - std::mem::replace(&mut source.burst.1, now) > QUERY_INTERVAL {
+                source.burst.0 = now;
+            }
             let buffered_bytes = self.copy_count * received_bytes;
             self.update_entry(rank, |entry| {
                 (entry.allocation.received_bytes, entry.active_at) = (received_bytes, now);
@@ -314,7 +329,7 @@ impl<Source: Copy + Ord> GrantQueue<Source> {
         let source = &self.sources[&source];
         let cap_bytes = match now < source.distrusted_until {
             true => 1,
-            false => self.limits.source_bytes.max(source.recent_bytes),
+            false => self.limits.source_bytes.max(source.estimate_rate(now)),
         };
         let window_bytes = (self.limits.window_bytes).saturating_sub(self.outstanding_bytes);
         match window_bytes.min(cap_bytes.saturating_sub(source.outstanding_bytes)) {
@@ -328,7 +343,8 @@ impl<Source: Copy + Ord> GrantQueue<Source> {
     /// Grants up to `room_bytes` more, and returns false if the transfer is at its cap.
     fn extend_grant(&mut self, now: Timestamp, rank: Rank, room_bytes: u64) -> bool {
         let entry = &self.entries[&rank];
-        let cap_bytes = (self.limits.transfer_bytes).max(self.sources[&entry.source].recent_bytes);
+        let cap_bytes =
+            (self.limits.transfer_bytes).max(self.sources[&entry.source].estimate_rate(now));
         let added_bytes = match cap_bytes.saturating_sub(entry.get_outstanding_bytes()) {
             0 => return false,
             size_bytes => size_bytes.max(MIN_GRANT_BYTES).min(room_bytes),
@@ -421,6 +437,11 @@ impl<Source: Copy + Ord> GrantQueue<Source> {
             .iter()
             .filter(move |(_, entry)| is_expected(entry));
         entries.map(|(&rank, entry)| (rank, entry.source))
+    }
+
+    /// Returns the number of sources that wait, or have sent in the last seconds.
+    pub(super) fn count_sources(&self) -> usize {
+        self.sources.len()
     }
 
     pub(super) fn count_entries(&self) -> usize {

@@ -2,6 +2,7 @@
 
 mod memory;
 mod network;
+mod order;
 mod routes;
 mod slow_parties;
 

@@ -179,7 +179,7 @@ impl SubmitCommand {
             (&path, self.input.to_options()),
             async |client, job, input, turn, deadline| {
                 let saved = client.submit_file(job, input, None, deadline).await?;
-                turn.finish_submission(client);
+                drop(turn);
                 report_saved_file(&saved, proof.is_some());
                 files.save_receipts(client, &saved, deadline).await
             },

@@ -154,6 +154,7 @@ impl Receiver {
         let reachable_count = (context.responsive_peers | context.peer_view.recent_peers).len() + 1;
         let mut report = ForwardingStatus {
             can_forward: reachable_count >= self.get_quorum_size(),
+            sender_count: self.queues[FOREIGN_UPLOADS].count_sources() as u32,
             ..ForwardingStatus::default()
         };
         let transfer = self.transfers.get(&rank);

@@ -548,34 +548,3 @@ fn three_banks_that_keep_stalling_delay_another_by_one_turn_at_most() {
         }
     }
 }
-
-#[test]
-fn the_inputs_of_the_main_job_are_saved_job_by_job_at_about_the_rate_of_the_links() {
-    const JOB_COUNT: u64 = 30;
-    let mut network = Network::new(FAST_MBIT);
-    network.is_wide_area = true;
-    network.run_for(Duration::from_millis(20));
-    let started_at_us = network.now_us;
-    let mut end_times_ms = [0; JOB_COUNT as usize];
-    let mut saved_count = 0;
-    for step in 0..200 {
-        // Each bank's host starts a submission every 10 ms.
-        for bank in (0..PARTY_COUNT as u8).filter(|_| step < JOB_COUNT) {
-            let index = 100 * u64::from(bank) + step;
-            let mut upload = build_upload(bank.into(), index);
-            upload.id.job = build_range(step).id.job;
-            network.send_to_party(PartyId(bank), index, upload);
-        }
-        network.run_for(Duration::from_millis(10));
-        let saved = network.list_saved_transfers();
-        for index in &saved[std::mem::replace(&mut saved_count, saved.len())..] {
-            end_times_ms[*index as usize % 100] = (network.now_us - started_at_us) / 1000;
-        }
-    }
-    assert_eq!(saved_count as u64, JOB_COUNT * PARTY_COUNT as u64);
-    // A job's copies take 27 ms of each link, and the round trips before the first receipts up to 900 ms.
-    let is_in_time = (0..)
-        .zip(end_times_ms)
-        .all(|(job, time_ms)| time_ms <= 900 + 27 * job);
-    assert!(is_in_time, "{end_times_ms:?}");
-}

@@ -60,6 +60,8 @@ pub(super) struct Network {
     pub nodes: Vec<Node>,
     /// The parties that the others know to be down.
     pub stopped_parties: PartySet,
+    /// The parties whose heartbeats have been missing for a short time.
+    pub silent_parties: PartySet,
     /// The sender, receiver, purpose and size of each range with data.
     pub sent_ranges: Vec<(PartyId, PartyId, Purpose, usize)>,
     /// By arrival time and sequence number.
@@ -149,6 +151,7 @@ impl Network {
             in_flight: BTreeMap::new(),
             message_count: 0,
             stopped_parties: PartySet::default(),
+            silent_parties: PartySet::default(),
             sent_ranges: Vec::new(),
             added_latency: Duration::ZERO,
             is_wide_area: false,
@@ -337,7 +340,7 @@ impl Network {
             now: Timestamp(self.now_us),
             party,
             peers,
-            responsive_peers: peers - self.stopped_parties,
+            responsive_peers: peers - self.stopped_parties - self.silent_parties,
             wall_clock: Default::default(),
             peer_view: quorate_component::peers::PeerView {
                 recent_peers: peers - self.stopped_parties,

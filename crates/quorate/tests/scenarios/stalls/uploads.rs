@@ -196,3 +196,24 @@ async fn an_upload_outlasts_its_progress_timeout_while_another_of_its_client_has
     assert!(duration > TIMEOUT + TIMEOUT / 10, "{duration:?}");
     starved_outcome.unwrap();
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_proposal_is_not_relayed_through_the_silent_party_that_its_upload_has_left() {
+    let (cluster, job) = start_job(false).await;
+    (cluster.lock_world().nodes[2..].iter_mut()).for_each(|node| node.ignores_clients = true);
+    let relays = std::cell::RefCell::new(Vec::new());
+    let edit_packet = |packet: Packet| {
+        if let Packet::Request(_, party, request) = &packet {
+            if matches!(request.body, RequestBody::Relay(..)) {
+                relays.borrow_mut().push(*party);
+            }
+            if *party == PartyId(0) {
+                return Vec::new();
+            }
+        }
+        vec![packet]
+    };
+    let submission = cluster.submit_input(&job, 0, 5);
+    (cluster.run_with_edits(edit_packet, submission).await).unwrap();
+    assert_eq!(relays.borrow().first(), Some(&PartyId(1)));
+}
