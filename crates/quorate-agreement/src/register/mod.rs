@@ -33,6 +33,7 @@ mod value_versions;
 mod vote;
 mod vote_batch;
 mod vote_delay;
+mod vote_tally;
 mod voters;
 mod voting;
 mod witnesses;

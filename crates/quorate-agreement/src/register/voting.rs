@@ -22,6 +22,7 @@ use super::rotation::{BallotSchedule, PromiseCounter};
 use super::vote::{MOVED, Proposal, ProposalKind, Vote};
 use super::vote_batch::{ShortVote, build_batch};
 use super::vote_delay::{get_standby_delay, list_spared_parties};
+use super::vote_tally::VoteTally;
 use super::voters::select_voters;
 use super::{RegisterEvent, Registers};
 use crate::register::context::Context;
@@ -68,6 +69,7 @@ pub(super) struct OpenRegister {
     /// Since when the peers' votes have kept the ballot timer from expiring.
     postponed_since: Option<Timestamp>,
     pub promise_counter: PromiseCounter,
+    tally: VoteTally,
 }
 
 impl OpenRegister {
@@ -179,11 +181,18 @@ impl Registers {
 
     /// Counts a durable vote on a register that has no outcome.
     pub(super) fn record_vote(&mut self, key: RegisterKey, party: PartyId, vote: Vote) {
+        let quorum_size = self.quorums.vote_count;
         if let Some(register) = self.open_peer_register(key.clone())
+            && let may_apply_rule =
+                register
+                    .tally
+                    .add_vote(&register.instance, party, &vote, quorum_size)
             && register.instance.record_vote(party, vote)
         {
             register.timers = None;
-            self.changed_keys.insert(key);
+            if may_apply_rule {
+                self.changed_keys.insert(key);
+            }
         }
     }
 
@@ -283,6 +292,7 @@ impl Registers {
             // The receipt follows, and the reservation alone tells the peers nothing.
             let is_reservation = register.reserved_receipt.is_some() && vote.is_only_reserved();
             self.record_vote(key.clone(), context.party, vote.clone());
+            self.changed_keys.extend((!is_known).then(|| key.clone()));
             !is_known && !is_reservation
         });
         let peers = context.peers;

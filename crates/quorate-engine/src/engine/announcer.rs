@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use quorate_component::peers::timeouts::FULL_ANNOUNCEMENT_INTERVAL;
 use quorate_types::ids::PlanDigest;
-use quorate_types::time::Timestamp;
+use quorate_types::time::{TICK_INTERVAL, Timestamp, scale_timeout};
 
 use super::progress::Progress;
 
@@ -19,12 +19,23 @@ pub(crate) struct Announcer {
     progress: BTreeMap<PlanDigest, (Progress, bool)>,
     last_full_at: Option<Timestamp>,
     next_layer_at: Timestamp,
+    paused_until: Timestamp,
 }
 
 impl Announcer {
     /// Makes the next announcement include `plan`, if it is active.
     pub(crate) fn forget_progress(&mut self, plan: PlanDigest) {
         self.progress.remove(&plan);
+    }
+
+    /// Returns whether this tick may announce changes. Every peer handles each announcement, so a large cluster
+    /// batches those of several ticks.
+    pub(crate) fn poll_announcement(&mut self, now: Timestamp, party_count: usize) -> bool {
+        let is_due = now >= self.paused_until;
+        if is_due {
+            self.paused_until = now + (scale_timeout(TICK_INTERVAL, party_count) - TICK_INTERVAL);
+        }
+        is_due
     }
 
     /// Returns whether everything is to be announced now.
@@ -107,6 +118,16 @@ mod tests {
             },
         );
         assert_eq!(repetitions, [true, false, false, true, true]);
+    }
+
+    #[test]
+    fn only_a_large_cluster_batches_the_changes_of_several_ticks() {
+        let counts = [16, 100].map(|party_count| {
+            let mut announcer = Announcer::default();
+            let times = (0..60).map(|tick| Timestamp(0) + TICK_INTERVAL * tick);
+            (times.filter(|&now| announcer.poll_announcement(now, party_count))).count()
+        });
+        assert_eq!(counts, [60, 10]);
     }
 
     #[test]

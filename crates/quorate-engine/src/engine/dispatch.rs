@@ -42,8 +42,11 @@ impl Engine {
         if !self.scheduler.is_idle() {
             self.scheduler
                 .handle_tick(&mut self.resources.extend_context(context));
-            self.announce_progress(context);
-            self.scheduler.deactivate_idle_jobs(context);
+            // An idle job is not announced, so its last change must be.
+            if (self.announcer).poll_announcement(now, context.peers.len() + 1) {
+                self.announce_progress(context);
+                self.scheduler.deactivate_idle_jobs(context);
+            }
         }
     }
 

@@ -16,6 +16,10 @@ const START_PERCENT: usize = 88;
 /// The limit for bundles and prepared values, and the part of it that open jobs may fill.
 const PREPARATION_PERCENT: usize = 50;
 const OPEN_PREPARATION_PERCENT: usize = 44;
+/// What both limits are lower by in a cluster above [`MAX_SMALL_PARTY_COUNT`]. Its preparations take long to repeat, so
+/// those of later jobs stay while the earlier jobs run, and must leave room for many stages.
+const LARGE_CLUSTER_STAGE_PERCENT: usize = 20;
+const MAX_SMALL_PARTY_COUNT: usize = 16;
 /// Earlier jobs wait this long for the memory of a preparation. Jobs become due in another order than
 /// that of their deadlines, and those that are prepared then run first.
 const DISPLACEMENT_DELAY: Duration = Duration::from_secs(30);
@@ -39,6 +43,8 @@ const RESTART_DELAY: Duration = Duration::from_secs(10);
 pub struct MemoryBudget {
     budget_bytes: usize,
     buffer_budget_bytes: usize,
+    /// [`LARGE_CLUSTER_STAGE_PERCENT`] or zero.
+    stage_percent: usize,
     /// The size of the retained pieces, values and corrections.
     buffered_bytes: usize,
     /// For each job that needs a preparation, when it last fitted with all earlier ones. `None` while
@@ -91,6 +97,12 @@ impl MemoryBudget {
         }
     }
 
+    pub(crate) fn with_party_count(mut self, party_count: usize) -> Self {
+        self.stage_percent =
+            LARGE_CLUSTER_STAGE_PERCENT * usize::from(party_count > MAX_SMALL_PARTY_COUNT);
+        self
+    }
+
     /// Records the measured size of all buffers of the process while uploads arrive, and otherwise zero.
     /// Uploads also occupy the transport's queues, which no estimate covers.
     pub(crate) fn set_upload_heap_bytes(&mut self, heap_bytes: usize) {
@@ -133,11 +145,12 @@ impl MemoryBudget {
         let idle_bytes = std::mem::take(&mut self.idle_bytes);
         let upload_limit_bytes =
             self.update_upload_limit(now, self.prepared_bytes - input_bytes + idle_bytes);
-        let limit_bytes = self.get_share_bytes(PREPARATION_PERCENT);
+        let [limit_bytes, open_limit_bytes] = [PREPARATION_PERCENT, OPEN_PREPARATION_PERCENT]
+            .map(|percent| self.get_share_bytes(percent - self.stage_percent));
         let (mut total_bytes, mut admitted_bytes) = (0, 0);
         for &(position, size_bytes) in demands {
             total_bytes += size_bytes;
-            let fits = total_bytes <= self.get_share_bytes(OPEN_PREPARATION_PERCENT)
+            let fits = total_bytes <= open_limit_bytes
                 || (total_bytes <= limit_bytes && position.priority.is_due());
             // Waiting stages take all memory that becomes free, so an earlier job uses the headroom.
             let limit_percent = match (position.priority, self.admission.first_waiting) {
@@ -170,11 +183,9 @@ impl MemoryBudget {
         if (self.admission.first_waiting).is_some_and(|position| position.priority.is_due()) {
             return 0;
         }
-        (self
-            .get_share_bytes(OPEN_PREPARATION_PERCENT)
-            .min(upload_limit_bytes))
-        .saturating_sub(admitted_bytes)
-        .min(self.budget_bytes.saturating_sub(self.get_used_bytes()))
+        (open_limit_bytes.min(upload_limit_bytes))
+            .saturating_sub(admitted_bytes)
+            .min(self.budget_bytes.saturating_sub(self.get_used_bytes()))
     }
 
     /// Records that `job` has its preparation in memory, although it may have been idle.
@@ -378,6 +389,14 @@ mod tests {
         let stages = [(0, 10, false), (1, 8, false), (2, 1, false)];
         assert_eq!(admit_stages(&mut budget, 10, stages), [true, true, false]);
         assert_eq!(budget.get_used_bytes(), 88);
+    }
+
+    #[test]
+    fn preparations_leave_half_of_the_budget_to_the_stages_of_a_large_cluster() {
+        let mut budget = create_budget().with_party_count(100);
+        admit_preparations(&mut budget, [0, 1, 2, 3, 4].map(|index| (index, 10)));
+        let stages = [0, 1, 2, 3, 4].map(|index| (index, 10, false));
+        assert_eq!(admit_stages(&mut budget, 0, stages), [true; 5]);
     }
 
     #[test]

@@ -93,7 +93,7 @@ impl Resources {
             statistics: EngineStatistics::default(),
             health: PeerHealth::new(party_count),
             faults: FaultLocator::new(parameters),
-            memory: MemoryBudget::new(&config),
+            memory: MemoryBudget::new(&config).with_party_count(party_count),
             spool: Spool::new(spool_keys, config.spool_budget_bytes, spool_files),
             catch_up: RequestTable::new(party_count, 1, window_bytes),
             mask_recovery: RequestTable::new(party_count, parameters.threshold + 1, window_bytes),

@@ -347,7 +347,9 @@ impl Runs {
         else {
             return;
         };
-        let result = resources.preparations.take_spooled_result(job.digest);
+        // A load ends before the next pass publishes its inputs, without which the result would be dropped.
+        let result = (preparation.inputs.as_ref())
+            .and_then(|_| resources.preparations.take_spooled_result(job.digest));
         if (prepared.program.has_phases()
             || preparation.packed_shares.is_some()
             || result.is_some())

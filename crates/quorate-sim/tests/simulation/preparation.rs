@@ -237,11 +237,17 @@ fn jobs_are_prepared_although_dealers_die_or_are_restored() -> TestResult {
 #[test]
 #[ignore = "second tier"]
 fn only_the_earliest_deadline_is_prepared_if_the_budget_holds_one_preparation() -> TestResult {
+    // The second job takes the memory of the first, which without a spool is prepared again afterwards.
     let mut config = build_config();
-    (
-        config.engine.memory_budget_bytes,
-        config.engine.spool_budget_bytes,
-    ) = (1, 0);
+    assert_eq!(count_displaced_preparations(config.clone())?, 22);
+    config.engine.spool_budget_bytes = 0;
+    assert_eq!(count_displaced_preparations(config)?, 33);
+    Ok(())
+}
+
+/// Returns the preparations that all parties compute for two jobs, with memory for one.
+fn count_displaced_preparations(mut config: ClusterConfig) -> TestResult<u64> {
+    config.engine.memory_budget_bytes = 1;
     let mut simulation = start_cluster(config, 9)?;
     let earlier_job = JobScript {
         delay: LATE_DELAY / 2,
@@ -253,12 +259,11 @@ fn only_the_earliest_deadline_is_prepared_if_the_budget_holds_one_preparation() 
         job.submissions[0].delay = Duration::ZERO;
         simulation.start_job(job);
     }
-    // The second job takes the memory of the first, which is prepared again afterwards.
     wait_for_preparations(&mut simulation, 22)?;
     assert_eq!(count_submissions(&simulation), 2);
     finish_job(&mut simulation)?;
-    assert_eq!(count_preparations(&simulation), 33);
-    Ok(())
+    let count_loads = |engine: &EngineStatistics| engine.loaded_preparation_count;
+    Ok(count_preparations(&simulation) - sum_statistics(&simulation, count_loads))
 }
 
 #[test]

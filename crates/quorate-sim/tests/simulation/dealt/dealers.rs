@@ -10,8 +10,8 @@ use quorate_types::ids::{BankSet, PartyId, PartySet};
 
 use crate::common::{TestResult, select_parties, start_cluster};
 use crate::dealt::{
-    PARTY_COUNT, Sweep, TIMEOUT, build_config, build_open_job, expect_results, find_maximum,
-    submit_jobs, sweep_delays,
+    PARTY_COUNT, Sweep, TIMEOUT, build_config, build_open_job, build_restart_configs,
+    expect_results, find_maximum, measure_peak, submit_jobs, sweep_delays,
 };
 
 /// Cuts party 6 off from `fault_time` on, and kills parties 0 and 1 when it returns.
@@ -58,9 +58,14 @@ fn dealers_that_die_halfway_before_due_cost_at_most_an_epoch() {
 #[test]
 #[ignore = "second tier"]
 fn a_dealer_restored_before_due_repeats_its_dealings_exactly() {
-    for kind in [FaultKind::RestoredDisk, FaultKind::RestoredMachine] {
+    let kinds = [FaultKind::RestoredDisk, FaultKind::RestoredMachine];
+    let configs = build_restart_configs(PARTY_COUNT);
+    for (kind, config) in configs
+        .iter()
+        .flat_map(|config| kinds.map(|kind| (kind, config)))
+    {
         let sweep = sweep_delays(200, |seed, delay| {
-            let mut simulation = start_cluster(build_config(PARTY_COUNT), seed)?;
+            let mut simulation = start_cluster(config.clone(), seed)?;
             let outage = simulation.start_fault(FaultKind::Kill, select_parties(0..2));
             simulation.take_backup(select_parties([3]));
             simulation.start_job(build_open_job(Duration::from_secs(8)));
@@ -142,10 +147,7 @@ fn a_short_job_needs_no_epoch_if_dealers_die_and_others_restart_before_it_is_due
 #[test]
 fn open_jobs_share_a_quarter_of_the_budget_and_a_cancelled_one_frees_its_stock() -> TestResult {
     let mut config = build_config(PARTY_COUNT);
-    (
-        config.engine.memory_budget_bytes,
-        config.engine.spool_budget_bytes,
-    ) = (400 << 10, 0);
+    config.engine.memory_budget_bytes = 400 << 10;
     let mut simulation = start_cluster(config, 9)?;
     for index in 0..10 {
         simulation.start_job(JobScript {
@@ -154,8 +156,8 @@ fn open_jobs_share_a_quarter_of_the_budget_and_a_cancelled_one_frees_its_stock()
             ..build_open_job(Duration::from_secs(20))
         });
     }
-    simulation.run_for(Duration::from_secs(5));
-    assert!((1..=100 << 10).contains(&get_stock_bytes(&simulation)));
+    let peak_bytes = measure_peak(&mut simulation, Duration::from_secs(5), get_stock_bytes);
+    assert!((1..=100 << 10).contains(&peak_bytes), "{peak_bytes}");
     simulation.finish_run()?;
     assert_eq!(get_stock_bytes(&simulation), 0);
     Ok(())

@@ -5,11 +5,12 @@ use std::time::Duration;
 use quorate_sim::history::{DealingFault, EventKind, FaultKind};
 use quorate_sim::{ClusterConfig, FaultId, JobScript, Simulation};
 use quorate_types::ids::{BankSet, PartySet};
+use rayon::prelude::*;
 
 use crate::common::{TestResult, select_parties, start_cluster};
 use crate::dealt::{
-    PARTY_COUNT, SHAPE, TIMEOUT, build_config, count_epoch_changes, expect_results, find_maximum,
-    submit_jobs, sweep_delays,
+    PARTY_COUNT, SHAPE, TIMEOUT, build_config, build_restart_configs, count_epoch_changes,
+    expect_results, find_maximum, submit_jobs, sweep_delays,
 };
 
 /// Returns a job that parties 2 to 6 have run up to a commit, and the outage of the other two.
@@ -168,7 +169,12 @@ fn a_standby_replaces_a_dead_member_of_a_bare_committee() -> TestResult {
 #[test]
 #[ignore = "second tier"]
 fn thirty_jobs_finish_through_a_rolling_restart_without_an_epoch_change() -> TestResult {
-    let mut simulation = start_cluster(build_config(PARTY_COUNT), 7)?;
+    (build_restart_configs(PARTY_COUNT).into_par_iter())
+        .try_for_each(restart_parties_under_thirty_jobs)
+}
+
+fn restart_parties_under_thirty_jobs(config: ClusterConfig) -> TestResult {
+    let mut simulation = start_cluster(config, 7)?;
     submit_jobs(&mut simulation, PARTY_COUNT, 30)?;
     for party in PartySet::with_all(PARTY_COUNT).iter() {
         let restart = simulation.start_fault(FaultKind::Kill, PartySet::from_iter([party]));

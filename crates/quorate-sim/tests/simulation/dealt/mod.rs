@@ -30,6 +30,7 @@ use quorate_sim::history::{DealingFault, EventKind, History};
 use quorate_sim::oracle::ReportShape;
 use quorate_sim::{ClusterConfig, FIRST_DEALT_SEED, JobScript, Scenario, Simulation};
 use quorate_types::ids::{BankSet, PartySet};
+use quorate_types::time::TICK_INTERVAL;
 use rayon::prelude::*;
 
 use crate::common::{TestResult, start_cluster};
@@ -49,6 +50,28 @@ fn build_config(party_count: usize) -> ClusterConfig {
         is_spool_volatile: true,
         ..ClusterConfig::new(parameters.expect("the parameters are allowed"))
     }
+}
+
+/// Returns [`build_config`], and the same with the default spool, which outlasts a restart.
+fn build_restart_configs(party_count: usize) -> [ClusterConfig; 2] {
+    [true, false].map(|is_spool_volatile| ClusterConfig {
+        is_spool_volatile,
+        ..build_config(party_count)
+    })
+}
+
+/// Runs until `duration` has passed, and returns the greatest result of `get_count` in that time.
+fn measure_peak(
+    simulation: &mut Simulation,
+    duration: Duration,
+    get_count: impl Fn(&Simulation) -> u64,
+) -> u64 {
+    let step_count = duration.div_duration_f64(TICK_INTERVAL) as usize;
+    let counts = (0..step_count).map(|_| {
+        simulation.run_for(TICK_INTERVAL);
+        get_count(simulation)
+    });
+    counts.max().unwrap_or(0)
 }
 
 /// Starts `job_count` jobs and returns once they are due.

@@ -6,12 +6,12 @@ use std::time::Duration;
 use quorate_circuit::report::TopKAlgorithm;
 use quorate_sim::history::{EventKind, FaultKind};
 use quorate_sim::oracle::ReportShape;
-use quorate_sim::{JobScript, Simulation};
+use quorate_sim::{ClusterConfig, JobScript, Simulation};
 use quorate_types::ids::{BankSet, PartyId};
 use rayon::prelude::*;
 
 use crate::common::{TestResult, assert_slowdowns, select_parties, start_cluster};
-use crate::dealt::{TIMEOUT, build_config, build_open_job, find_maximum};
+use crate::dealt::{TIMEOUT, build_config, build_open_job, build_restart_configs, find_maximum};
 
 const MAX_RESTART_COUNT: usize = 24;
 const DOWNTIME: Duration = Duration::from_millis(500);
@@ -31,8 +31,12 @@ struct RollingRestart {
 
 impl RollingRestart {
     /// Returns the time from the first layer of a job to its result, with up to `restart_count` restarts.
-    fn measure_job_time(&self, restart_count: usize) -> TestResult<Duration> {
-        let mut simulation = start_cluster(build_config(self.party_count), 0)?;
+    fn measure_job_time(
+        &self,
+        config: &ClusterConfig,
+        restart_count: usize,
+    ) -> TestResult<Duration> {
+        let mut simulation = start_cluster(config.clone(), 0)?;
         let shape = ReportShape {
             counterparty_count: 1000,
             top_count: 5,
@@ -72,12 +76,21 @@ impl RollingRestart {
         Ok(simulation.get_time() - start_time)
     }
 
+    /// Returns the job time with all restarts, divided by that with none.
+    fn measure_slowdown(&self, config: &ClusterConfig) -> f64 {
+        let [no_fault_time, job_time] = [0, MAX_RESTART_COUNT].map(|count| {
+            self.measure_job_time(config, count)
+                .expect("the job finishes")
+        });
+        job_time.div_duration_f64(no_fault_time)
+    }
+
     fn assert_bounded_delay(&self) {
-        let [no_fault_time, job_time] = [0, MAX_RESTART_COUNT]
-            .map(|count| self.measure_job_time(count).expect("the job finishes"));
+        let slowdowns =
+            build_restart_configs(self.party_count).map(|config| self.measure_slowdown(&config));
         assert!(
-            job_time <= 3 * no_fault_time,
-            "job_time={job_time:.1?} of a rolling restart exceeds 3 times no_fault_time={no_fault_time:.1?}"
+            slowdowns.iter().all(|&slowdown| slowdown <= 3.0),
+            "slowdowns={slowdowns:.1?} without and with a spool exceed 3"
         );
     }
 }
@@ -166,8 +179,8 @@ fn a_job_that_has_started_and_is_queued_again_does_not_delay_readiness() -> Test
 #[ignore = "second tier"]
 fn a_party_that_restarts_around_the_deadline_is_ready_only_once_it_can_compute() {
     const DEADLINE: Duration = Duration::from_secs(6);
-    let count_discards = |lead_ms: u64| -> TestResult<u64> {
-        let mut simulation = start_cluster(build_config(7), 0)?;
+    let count_discards = |config, lead_ms: u64| -> TestResult<u64> {
+        let mut simulation = start_cluster(config, 0)?;
         simulation.start_job(build_open_job(DEADLINE));
         simulation.run_for(DEADLINE - Duration::from_millis(lead_ms) - DOWNTIME);
         simulation.start_fault(FaultKind::Kill, select_parties([0]));
@@ -186,16 +199,23 @@ fn a_party_that_restarts_around_the_deadline_is_ready_only_once_it_can_compute()
         }))
     };
     let discard_counts: Vec<_> = ([0, 200, 400, 600, 800].into_par_iter())
-        .map(|lead_ms| count_discards(lead_ms).expect("the job finishes"))
+        .map(|lead_ms| {
+            build_restart_configs(7)
+                .map(|config| count_discards(config, lead_ms).expect("the job finishes"))
+        })
         .collect();
-    assert_eq!(discard_counts, [0; 5]);
+    assert_eq!(discard_counts, [[0; 2]; 5]);
 }
 
 /// Each pair of restarts moves the open job to its next attempt, whose replacement delay doubles from the fifth on.
 #[test]
 #[ignore = "second tier"]
 fn overlapping_restarts_do_not_prolong_the_wait_for_an_open_job() -> TestResult {
-    let mut simulation = start_cluster(build_config(7), 0)?;
+    (build_restart_configs(7).into_iter()).try_for_each(restart_pairs_of_parties)
+}
+
+fn restart_pairs_of_parties(config: ClusterConfig) -> TestResult {
+    let mut simulation = start_cluster(config, 0)?;
     simulation.start_job(build_open_job(Duration::from_secs(3600)));
     for index in 0..12 {
         simulation.run_for(Duration::from_secs(2));
@@ -238,7 +258,7 @@ fn a_relayed_dealer_that_has_evicted_an_open_job_does_not_block_readiness() -> T
     })
 }
 
-/// Each stop follows the previous party's sync, before that party has its dealings again, so it costs an epoch.
+/// Each stop follows the previous party's sync, before that party has its dealings again, so without a spool it costs an epoch.
 #[test]
 #[ignore = "second tier"]
 #[should_panic(expected = "late jobs")]
@@ -257,7 +277,11 @@ fn a_job_continues_while_restarts_do_not_wait_for_readiness() {
         },
         ..paced
     };
-    let [no_fault_time, job_time] = [0, MAX_RESTART_COUNT]
-        .map(|count| unpaced.measure_job_time(count).expect("the job finishes"));
-    assert_slowdowns(&[job_time.div_duration_f64(no_fault_time)], 13.0);
+    let [volatile_slowdown, slowdown] =
+        build_restart_configs(7).map(|config| unpaced.measure_slowdown(&config));
+    assert!(
+        slowdown <= 3.0,
+        "slowdown={slowdown:.1} with a spool exceeds 3"
+    );
+    assert_slowdowns(&[volatile_slowdown], 13.0);
 }

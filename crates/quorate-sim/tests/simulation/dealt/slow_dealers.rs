@@ -5,13 +5,14 @@ use std::time::Duration;
 use quorate_circuit::report::TopKAlgorithm;
 use quorate_sim::history::{EventKind, FaultKind};
 use quorate_sim::oracle::ReportShape;
-use quorate_sim::{JobScript, Simulation};
+use quorate_sim::{ClusterConfig, JobScript, Simulation};
 use quorate_types::ids::BankSet;
 use rayon::prelude::*;
 
 use crate::common::{TestResult, select_parties, start_cluster};
 use crate::dealt::{
-    PARTY_COUNT, TIMEOUT, build_config, count_epoch_changes, expect_results, find_maximum,
+    PARTY_COUNT, TIMEOUT, build_config, build_restart_configs, count_epoch_changes, expect_results,
+    find_maximum,
 };
 
 const DEADLINE: Duration = Duration::from_secs(8);
@@ -58,13 +59,13 @@ fn compare_with_kill(
     );
 }
 
-/// Parties 0 and 1 have `fault` after the claims, and party 6 then loses its shares in a restart.
+/// Parties 0 and 1 have `fault` after the claims, and party 6 then restarts.
 fn measure_time_after_restart(
-    algorithm: TopKAlgorithm,
+    (config, algorithm): (&ClusterConfig, TopKAlgorithm),
     seed: u64,
     fault: FaultKind,
 ) -> TestResult<Duration> {
-    let mut simulation = start_cluster(build_config(PARTY_COUNT), seed)?;
+    let mut simulation = start_cluster(config.clone(), seed)?;
     let start_time = simulation.get_time();
     simulation.start_job(build_job(algorithm));
     simulation.run_for(DEADLINE - Duration::from_secs(3));
@@ -77,17 +78,21 @@ fn measure_time_after_restart(
 #[test]
 #[ignore = "second tier"]
 fn claimed_bundles_of_slow_dealers_are_replaced() {
-    compare_with_kill(4, Duration::from_secs(4), |seed, fault| {
-        measure_time_after_restart(TopKAlgorithm::FilterFirst, seed, fault)
-    });
+    for config in &build_restart_configs(PARTY_COUNT) {
+        compare_with_kill(4, Duration::from_secs(4), |seed, fault| {
+            measure_time_after_restart((config, TopKAlgorithm::FilterFirst), seed, fault)
+        });
+    }
 }
 
 #[test]
 #[ignore = "second tier"]
 fn claimed_segments_of_slow_dealers_are_replaced() {
-    compare_with_kill(4, Duration::from_secs(4), |seed, fault| {
-        measure_time_after_restart(TopKAlgorithm::RadixSelect, seed, fault)
-    });
+    for config in &build_restart_configs(PARTY_COUNT) {
+        compare_with_kill(4, Duration::from_secs(4), |seed, fault| {
+            measure_time_after_restart((config, TopKAlgorithm::RadixSelect), seed, fault)
+        });
+    }
 }
 
 /// Without a budget, each segment is dealt while the job waits for it.

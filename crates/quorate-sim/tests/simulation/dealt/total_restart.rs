@@ -5,12 +5,12 @@ use std::time::Duration;
 use quorate_circuit::report::TopKAlgorithm;
 use quorate_sim::history::FaultKind;
 use quorate_sim::oracle::ReportShape;
-use quorate_sim::{JobScript, Simulation};
+use quorate_sim::{ClusterConfig, JobScript, Simulation};
 use quorate_types::ids::{BankSet, PartySet};
 use rayon::prelude::*;
 
 use crate::common::{TestResult, select_parties, start_cluster};
-use crate::dealt::{TIMEOUT, build_config, find_maximum};
+use crate::dealt::{TIMEOUT, build_restart_configs, find_maximum};
 
 const PARTY_COUNT: usize = 10;
 const DEADLINE: Duration = Duration::from_secs(12);
@@ -28,11 +28,11 @@ fn has_claimed_segments(simulation: &Simulation) -> bool {
 ///
 /// The link of party 0 becomes slow after its dealings are claimed. Parties 5 to 8, which need its
 /// corrections, then lose them in two restarts. The others are no quorum.
-fn measure_job_time(offset: u8) -> TestResult<Duration> {
+fn measure_job_time((config, offset): (ClusterConfig, u8)) -> TestResult<Duration> {
     let select = |indices: &[u8]| {
         select_parties((indices.iter()).map(|index| (index + offset) % PARTY_COUNT as u8))
     };
-    let mut simulation = start_cluster(build_config(PARTY_COUNT), offset.into())?;
+    let mut simulation = start_cluster(config, offset.into())?;
     let due_time = simulation.get_time() + DEADLINE;
     let shape = ReportShape {
         counterparty_count: 20_000,
@@ -69,7 +69,9 @@ fn measure_job_time(offset: u8) -> TestResult<Duration> {
 #[test]
 #[ignore = "second tier"]
 fn faults_after_a_total_restart_do_not_need_the_last_resort() -> TestResult {
-    let times = [0, 3, 5, 8].into_par_iter().map(measure_job_time);
+    let times = ([0, 3, 5, 8].into_par_iter())
+        .flat_map_iter(|offset| build_restart_configs(PARTY_COUNT).map(|config| (config, offset)))
+        .map(measure_job_time);
     let times = times.collect::<TestResult<Vec<_>>>()?;
     assert!(
         times.iter().all(|&time| time < LAST_RESORT_TIMEOUT),

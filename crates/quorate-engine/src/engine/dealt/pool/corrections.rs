@@ -673,7 +673,12 @@ mod tests {
     fn an_open_job_asks_for_a_spare_correction_once_one_of_its_dealers_is_unresponsive() {
         run_pool_test(|pool, context| {
             pool.consumer.limit_bytes = Some(usize::MAX);
-            (pool.window).select_segments(&pool.consumer, &pool.claims, &pool.entries, 4);
+            (pool.window).select_segments(
+                &pool.consumer,
+                &pool.claims,
+                &pool.entries,
+                context.parameters,
+            );
             pool.insert_entry(SEGMENT).parts[0].received_dealers = PartySet::with_all(3);
             let exchange = CorrectionExchange::default();
             exchange.request_corrections(pool, context);

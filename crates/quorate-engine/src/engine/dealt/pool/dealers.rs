@@ -49,6 +49,10 @@ impl Selection {
         self.holdings.clear();
     }
 
+    pub(super) fn has_holdings(&self) -> bool {
+        !self.holdings.is_empty()
+    }
+
     /// Returns whether over a third of the announcements lack `dealer`. Another third needs no correction.
     pub(super) fn is_dealer_late(&self, dealer: PartyId) -> bool {
         let holdings = self.holdings.values();
@@ -246,8 +250,11 @@ pub(super) fn record_holdings(
         if let Some(entry) = pool.open_entry(id)
             && entry.dealers.is_none()
             && received.len() == entry.parts.len()
+            && let is_first = !entry.selection.has_holdings()
             && entry.selection.holdings.insert(sender, received.clone()) != Some(received)
         {
+            // The first announcement can move the window to this segment.
+            pool.is_changed |= is_first;
             pool.active_at = now;
         }
     }

@@ -62,7 +62,12 @@ pub(super) fn run_pool_test(test: impl FnOnce(&mut PoolState, &mut JobContext)) 
         pool.claims.continuity.set_value(Some(CONTINUITY));
         (pool.consumer.is_admitted, pool.consumer.members) = (true, context.peers);
         pool.window.set_forecast(0, FORECAST);
-        (pool.window).select_segments(&pool.consumer, &pool.claims, &pool.entries, 4);
+        (pool.window).select_segments(
+            &pool.consumer,
+            &pool.claims,
+            &pool.entries,
+            context.parameters,
+        );
         pool.open_entry(SEGMENT).unwrap();
         test(&mut pool, context);
     });

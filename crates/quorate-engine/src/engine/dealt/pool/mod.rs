@@ -352,8 +352,8 @@ impl SegmentPool {
             let timely_count = context.find_timely_parties(PartySet::default()).len();
             state.unhealthy_count = Some(context.parameters.party_count - timely_count);
         }
-        let party_count = context.parameters.party_count;
-        (state.window).select_segments(&consumer, &state.claims, &state.entries, party_count);
+        let parameters = context.parameters;
+        (state.window).select_segments(&consumer, &state.claims, &state.entries, parameters);
         state.consumer = consumer;
         remove_unusable_entries(state, context);
         let claimed_ids = state.list_own_claims(state.consumer.stage_index..MAX_STAGE_COUNT);
@@ -367,6 +367,7 @@ impl SegmentPool {
 
     /// Runs the timers. [`Self::advance_state`] must follow.
     pub(crate) fn handle_tick(&mut self, context: &mut JobContext) {
+        spooling::unload_waiting_entries(&mut self.state, context);
         spooling::load_entries(&mut self.state, context);
         dealers::activate_needed_parts(&mut self.state, context);
         dealers::detect_slow_dealers(&mut self.state, context);

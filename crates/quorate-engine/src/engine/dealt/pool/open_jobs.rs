@@ -127,9 +127,8 @@ impl OpenJobs {
         let mut pools = Vec::from_iter(self.pools.values_mut());
         pools.sort_by_key(|(open_job, _)| (open_job.rank_time, open_job.job));
         let (mut started_jobs, mut may_forecast) = (Vec::new(), true);
-        let is_contended = pools
-            .iter()
-            .any(|(_, pool)| pool.state.window.is_truncated());
+        let is_contended = context.engine.memory.has_waiting_stage()
+            || (pools.iter()).any(|(_, pool)| pool.state.window.is_truncated());
         for (index, (open_job, pool)) in pools.into_iter().enumerate() {
             let reserved_bytes = pool.get_reserved_bytes();
             if context.now < pool.next_tick_at

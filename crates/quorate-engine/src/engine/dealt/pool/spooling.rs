@@ -216,11 +216,7 @@ pub(super) fn store_entries(
             _ if !is_settled || !segments.contains(&id) || spool.is_writing(key) => {}
             FileState::Current if !spool.has_file(key) => entry.spooling.mark_outdated(),
             FileState::Current if is_contended => {
-                entry
-                    .parts
-                    .iter_mut()
-                    .for_each(|part| drop(part.corrections.take_all()));
-                (entry.segment, entry.spooling.state) = (None, FileState::Unloaded);
+                unload_entry(entry);
                 pool.is_changed = true;
             }
             FileState::Outdated if spool.make_room(now, key, deadline, size_bytes) => {
@@ -241,6 +237,34 @@ pub(super) fn store_entries(
                 entry.spooling.state = FileState::Current;
             }
             _ => {}
+        }
+    }
+}
+
+fn unload_entry(entry: &mut Entry) {
+    for part in &mut entry.parts {
+        part.corrections.take_all();
+    }
+    (entry.segment, entry.spooling.state) = (None, FileState::Unloaded);
+}
+
+/// Frees the spooled segments of a due job that waits for memory, so that the earlier jobs can use that.
+pub(super) fn unload_waiting_entries(pool: &mut PoolState, context: &JobContext) {
+    let (consumer, engine) = (&pool.consumer, &context.engine);
+    if consumer.limit_bytes.is_some() || consumer.is_admitted || !engine.memory.has_waiting_stage()
+    {
+        return;
+    }
+    for (id, entry) in &mut pool.entries {
+        let key = entry.spooling.key;
+        if entry.spooling.state == FileState::Current
+            && entry.is_extracted == entry.segment.is_some()
+            && !consumer.handoff_stages.contains(&id.stage_index)
+            && engine.spool.has_file(key)
+            && !engine.spool.is_writing(key)
+        {
+            unload_entry(entry);
+            pool.is_changed = true;
         }
     }
 }
@@ -351,6 +375,41 @@ pub(super) fn finish_load(
 mod tests {
     use super::*;
     use crate::engine::dealt::pool::fixture::{SEGMENT, run_pool_test};
+    use crate::engine::memory::MemoryDemand;
+    use crate::job_order::JobPosition;
+    use crate::spool::Spool;
+
+    #[test]
+    fn only_a_job_that_waits_for_memory_unloads_its_spooled_segments() {
+        for (is_admitted, job_count, expected) in
+            [(false, 2, true), (true, 2, false), (false, 1, false)]
+        {
+            run_pool_test(|pool, context| {
+                (pool.consumer.limit_bytes, pool.consumer.is_admitted) = (None, is_admitted);
+                let entry = pool.insert_entry(SEGMENT);
+                entry.parts[0]
+                    .corrections
+                    .insert(PartyId(1), vec![0; 8].into());
+                entry.spooling.state = FileState::Current;
+                let key = entry.spooling.key;
+                context.engine.spool = Spool::new(pool.keys.clone(), 1 << 20, &[(key, 8)].into());
+                for index in 0..job_count {
+                    context.engine.memory.admit_stage(MemoryDemand {
+                        position: JobPosition::from_index(index),
+                        size_bytes: 1 << 40,
+                        is_evaluating: false,
+                    });
+                }
+                unload_waiting_entries(pool, context);
+                let entry = pool.insert_entry(SEGMENT);
+                let is_freed = entry.count_correction_bytes() == 0;
+                assert_eq!(
+                    (entry.spooling.is_spooled(), is_freed),
+                    (expected, expected)
+                );
+            });
+        }
+    }
 
     #[test]
     fn earlier_version_of_a_file_resets_its_entry() {

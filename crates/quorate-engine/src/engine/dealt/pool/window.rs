@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use quorate_evaluation::dealing::SegmentId;
+use quorate_math::SharingParameters;
 
 use super::claims::Claims;
 use super::{Consumer, Entry, Forecast, MAX_STAGE_COUNT};
@@ -15,7 +16,6 @@ const LOOKAHEAD_BYTES: usize = 48 << 20;
 /// than this, which is about the duration of a claim.
 const CLAIM_LAYER_COUNT: usize = 5;
 /// A due job looks that much further ahead per this many parties, because their announcements and votes are batched.
-/// A segment that is unclaimed when a reveal lowers its demand is dealt again.
 const PARTIES_PER_CLAIM_DISTANCE: usize = 32;
 /// A job with fewer layers claims nothing while it is open. A claim whose dealer fails before a
 /// receiver restarts can cost an epoch change, which would take several times as long as that job.
@@ -77,8 +77,9 @@ impl Window {
         consumer: &Consumer,
         claims: &Claims,
         entries: &BTreeMap<SegmentId, Entry>,
-        party_count: usize,
+        parameters: SharingParameters,
     ) {
+        let party_count = parameters.party_count;
         let claim_layer_count = match consumer.limit_bytes {
             Some(_) => CLAIM_LAYER_COUNT,
             None => CLAIM_LAYER_COUNT * party_count.div_ceil(PARTIES_PER_CLAIM_DISTANCE),
@@ -99,6 +100,10 @@ impl Window {
                 claims.select_segment(attempt, stage_index, forecast.demand, forecast.is_exact)
             else {
                 break;
+            };
+            let id = match consumer.limit_bytes.is_some() || claims.is_decided(id) {
+                true => id,
+                false => find_dealt_segment(entries, id, parameters.get_quorum_size()),
             };
             let is_claimed = may_claim && layer_count < claim_layer_count;
             let factor = if is_claimed { 1 } else { UNCLAIMED_SIZE_FACTOR };
@@ -132,9 +137,61 @@ impl Window {
     }
 }
 
+/// Returns the largest segment that can replace the unclaimed `id` and is already dealt, or else `id`. A reveal lowers the
+/// demands of later stages. The parties converge, because one that has a quorum's dealings announces them.
+fn find_dealt_segment(
+    entries: &BTreeMap<SegmentId, Entry>,
+    id: SegmentId,
+    quorum_size: usize,
+) -> SegmentId {
+    let is_replacement = |(other, entry): &(&SegmentId, &Entry)| {
+        SegmentId {
+            demand: id.demand,
+            ..**other
+        } == id
+            && other.demand.covers_demand(id.demand)
+            && other.demand.get_size_bytes() <= LOOKAHEAD_BYTES
+            && (entry.parts[0].received_dealers.len() >= quorum_size
+                || entry.selection.has_holdings())
+    };
+    let replacements = entries.iter().filter(is_replacement);
+    (replacements.map(|(&other, _)| other))
+        .max_by_key(|other| other.demand.get_size_bytes())
+        .unwrap_or(id)
+}
+
 #[cfg(test)]
 mod tests {
-    use crate::engine::dealt::pool::fixture::{DEMAND, FORECAST, run_pool_test};
+    use quorate_types::ids::{PartyId, PartySet};
+
+    use super::*;
+    use crate::engine::dealt::pool::dealers::record_holdings;
+    use crate::engine::dealt::pool::fixture::{DEMAND, FORECAST, SEGMENT, run_pool_test};
+
+    #[test]
+    fn a_larger_segment_is_kept_once_any_party_has_the_dealings_of_a_quorum() {
+        let (mut larger, dealers) = (SEGMENT, PartySet::with_all(3));
+        larger.demand = DEMAND.scale_counts(2);
+        for (is_held, is_announced, expected) in [
+            (false, false, SEGMENT),
+            (true, false, larger),
+            (false, true, larger),
+        ] {
+            run_pool_test(|pool, context| {
+                let part = &mut pool.insert_entry(larger).parts[0];
+                part.received_dealers = if is_held { dealers } else { PartySet::EMPTY };
+                let holdings = Vec::from_iter(is_announced.then(|| (larger, vec![dealers])));
+                record_holdings(pool, context.now, PartyId(1), holdings);
+                (pool.window).select_segments(
+                    &pool.consumer,
+                    &pool.claims,
+                    &pool.entries,
+                    context.parameters,
+                );
+                assert_eq!(pool.window.segments, [expected]);
+            });
+        }
+    }
 
     #[test]
     fn near_segments_are_claimed_and_an_open_job_stays_within_its_limit() {
@@ -149,7 +206,8 @@ mod tests {
                 (4, Some(0), (0, 0, 0)),
             ] {
                 pool.consumer.limit_bytes = limit_bytes;
-                window.select_segments(&pool.consumer, &pool.claims, &pool.entries, party_count);
+                let parameters = SharingParameters::with_default_threshold(party_count).unwrap();
+                window.select_segments(&pool.consumer, &pool.claims, &pool.entries, parameters);
                 assert_eq!(
                     (
                         window.segments.len(),
