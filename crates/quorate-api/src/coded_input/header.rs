@@ -139,10 +139,7 @@ impl CodedInput {
         scheme: &CodedScheme,
         public: &Bytes,
     ) -> Result<Vec<Bytes>, BundleError> {
-        let (_, layout) = decode_signed(header, scheme)?;
-        if public.len() != scheme.count_public_blocks() * layout.get_block_bytes() {
-            return Err(BundleError::WrongLayout);
-        }
+        check_public_size(header, scheme, public)?;
         let pieces = scheme
             .encode_pieces(public)
             .into_iter()
@@ -151,6 +148,17 @@ impl CodedInput {
                 std::borrow::Cow::Owned(symbol) => symbol.into(),
             });
         Ok(pieces.collect())
+    }
+
+    /// Like [`Self::split_public_vector`], for one `party`.
+    pub fn cut_piece(
+        header: &[u8],
+        scheme: &CodedScheme,
+        public: &[u8],
+        party: PartyId,
+    ) -> Result<Bytes, BundleError> {
+        check_public_size(header, scheme, public)?;
+        Ok(scheme.encode_piece(public, party.to_share_index()).into())
     }
 
     /// Returns what verifies the piece of `party`.
@@ -204,6 +212,17 @@ impl CodedInput {
         let hashes = TagHashes::new(self.layout, &self.challenge.0);
         (hashes.has_tags(share, &tags).then_some(())).ok_or(BundleError::InvalidProof)
     }
+}
+
+fn check_public_size(
+    header: &[u8],
+    scheme: &CodedScheme,
+    public: &[u8],
+) -> Result<(), BundleError> {
+    let (_, layout) = decode_signed(header, scheme)?;
+    (public.len() == scheme.count_public_blocks() * layout.get_block_bytes())
+        .then_some(())
+        .ok_or(BundleError::WrongLayout)
 }
 
 fn decode_signed(

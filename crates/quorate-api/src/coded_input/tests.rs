@@ -798,3 +798,34 @@ fn a_piece_with_a_wrong_checksum_of_another_block_does_not_hide_the_correct_piec
     pieces.insert(PartyId(0), corrupted);
     assert_eq!(unmask_rows(&pieces), Ok(expected));
 }
+
+/// At 3 parties d is 1, so one copy serves all.
+#[test]
+fn a_party_gets_the_same_blobs_from_an_upload_and_from_its_copy() {
+    use crate::transfer::BundleData;
+
+    for (party_count, copy_count) in [(3, 1), (11, 11), (16, 16)] {
+        let mut cluster = Cluster::new(party_count, ROW_COUNT);
+        let (draft, _) = cluster.draw_draft();
+        let upload = draft.sign_header(&cluster.roster, &cluster.identities[0], OWNER);
+        let pieces =
+            CodedInput::split_public_vector(&upload.header, &cluster.scheme, &upload.public)
+                .unwrap();
+        let header = upload.header.clone();
+        let payload = crate::input_upload::InputUpload::from(upload)
+            .data
+            .into_payloads()
+            .remove(0);
+        let copies =
+            BundleData::split_payload(payload.clone(), cluster.roster.get_parameters()).unwrap();
+        assert_eq!(copies.len(), copy_count);
+        for (party, piece) in cluster.roster.get_parties().iter().zip(pieces) {
+            for payload in [&payload, &copies[party.to_index() % copy_count]] {
+                let blobs = BundleData::from_payload(payload)
+                    .unwrap()
+                    .to_blobs(&cluster.scheme, party);
+                assert_eq!(blobs, [header.clone(), piece.clone()]);
+            }
+        }
+    }
+}

@@ -36,9 +36,11 @@ impl BundleData {
         self.part_lists.into_iter().map(encode_list).collect()
     }
 
-    /// Returns one encoding of `payload` for all parties, or one for each. A coded input gets its pieces here.
+    /// Returns one encoding of `payload` for all parties, or one for each. A coded input gets its pieces here,
+    /// unless they all equal its public vector.
     pub fn split_payload(payload: Bytes, parameters: SharingParameters) -> Option<Vec<Bytes>> {
-        if decode_lists(&payload)?.1.len() == 1 && !Self::is_coded(&payload) {
+        let has_pieces = Self::is_coded(&payload) && CodedScheme::compute_dimension(parameters) > 1;
+        if decode_lists(&payload)?.1.len() == 1 && !has_pieces {
             return Some(vec![payload]);
         }
         let bundle = Self::from_payload(&payload)?.split_public_vector(parameters);
@@ -53,7 +55,7 @@ impl BundleData {
     }
 
     /// Replaces the public vector of a coded input by one piece per party, and changes no other bundle.
-    pub fn split_public_vector(self, parameters: SharingParameters) -> Self {
+    fn split_public_vector(self, parameters: SharingParameters) -> Self {
         let find_pieces = || {
             let [public] = self.part_lists.as_array::<1>()?[0].as_array()?;
             CodedInput::is_coded(&self.header).then_some(())?;
@@ -77,6 +79,17 @@ impl BundleData {
             header: Bytes::copy_from_slice(header),
             part_lists: lists.iter().map(unpack_list).collect::<Option<_>>()?,
         })
+    }
+
+    /// Returns the header and the parts of `party`, with its piece in place of the public vector of a coded input.
+    pub fn to_blobs(&self, scheme: &CodedScheme, party: PartyId) -> Vec<Bytes> {
+        let parts = self.get_parts(party).unwrap_or_default();
+        if let [public] = parts
+            && let Ok(piece) = CodedInput::cut_piece(&self.header, scheme, public, party)
+        {
+            return vec![self.header.clone(), piece];
+        }
+        [std::slice::from_ref(&self.header), parts].concat()
     }
 
     /// Returns the parts that `party` stores.

@@ -123,10 +123,13 @@ impl Resources {
     /// Returns the banks whose saved inputs to an unended `job` this party lacks, and can get only
     /// with the help of parties that are unresponsive.
     pub(crate) fn find_unavailable_banks(&self, context: &Context, job: &Job) -> BankSet {
+        let stalling_inputs =
+            (self.reductions).list_stalling_inputs(context.get_responsive_parties());
         self.find_banks(job, |bundle| {
             let is_unavailable = (bundle.iter_content())
                 .any(|id| self.content.is_unavailable(id.digest))
-                || self.inputs.is_unavailable(bundle.header.digest);
+                || self.inputs.is_unavailable(bundle.header.digest)
+                || stalling_inputs.contains(&bundle.header.digest);
             is_unavailable && self.directory.has_quorum(context) && !self.is_input_lost(bundle)
         })
     }

@@ -55,6 +55,8 @@ const MAX_BUFFERED_BYTES: usize = 256 << 20;
 const MAX_BUFFERED_UPLOAD_COUNT: usize = 4096;
 /// Splitting this much takes less time than a task waits for a thread.
 const MAX_INLINE_SPLIT_BYTES: usize = 512 << 10;
+/// A coded upload of this size is split even if its job is unknown here. It also covers any header.
+const MAX_UNCHECKED_SPLIT_BYTES: usize = 1 << 20;
 /// The period of the passes over all open jobs and all announced copies.
 const SCAN_INTERVAL: Duration = Duration::from_millis(100);
 /// How long a program and a counterparty list are kept without a job that names them.
@@ -274,6 +276,16 @@ impl Uploads {
                     Ok(true) => {}
                     result => (self.transfers).handle_outcome(context, &id, result.err().map(Err)),
                 },
+                // Each receiver cuts its own piece, or refuses the upload.
+                Task::Split(id, upload)
+                    if BundleData::is_coded(&upload)
+                        && !fits_coded_input(
+                            resources.directory.get_job(&id.job),
+                            upload.len(),
+                        ) =>
+                {
+                    (self.transfers).handle_copies(context, &id, Some(vec![upload]))
+                }
                 Task::Split(id, upload) => {
                     let parameters = self.roster.get_parameters();
                     let is_small =
@@ -487,7 +499,7 @@ impl Uploads {
         let keys = resources.inputs.get_receiver_keys(context.party);
         let coded_party = (job.instance.get_specification().has_coded_inputs)
             .then(|| resources.reductions.party.clone());
-        let parameters = self.roster.get_parameters();
+        let own_party = resources.reductions.party.clone();
         let (roster, identity) = (self.roster.clone(), self.identity.clone());
         let (id, job_digest) = (id.clone(), job.input_digest);
         let pinned_until = job.instance.get_deadline().max(context.get_wall_time());
@@ -496,7 +508,10 @@ impl Uploads {
             Uploader::Transfer(transfer.clone()),
             cost,
             pinned_until,
-            move || unpack_blobs(&payload, parameters, party),
+            move || {
+                (BundleData::from_payload(&payload))
+                    .map_or_else(Vec::new, |bundle| bundle.to_blobs(&own_party.scheme, party))
+            },
             move |blobs, ids| {
                 if ids.first().ok_or_else(refuse_payload)?.digest != header {
                     let cause = "the header does not have the digest that names the upload";
@@ -598,13 +613,10 @@ fn compute_write_priority(parameters: SharingParameters, own_party: PartyId, par
     distance.saturating_sub(2 * parameters.threshold) as u8
 }
 
-/// Returns the header and the parts of `party`, or nothing if `payload` is malformed.
-fn unpack_blobs(payload: &Bytes, parameters: SharingParameters, party: PartyId) -> Vec<Bytes> {
-    BundleData::from_payload(payload).map_or_else(Vec::new, |bundle| {
-        let bundle = bundle.split_public_vector(parameters);
-        let parts = bundle.get_parts(party).unwrap_or_default();
-        [std::slice::from_ref(&bundle.header), parts].concat()
-    })
+/// Returns whether a coded upload of `size_bytes` can be an input to `job`. Its pieces take several times that memory.
+fn fits_coded_input(job: Option<&Job>, size_bytes: usize) -> bool {
+    let row_bytes = job.and_then(|job| job.input_layouts.as_ref()?.summand_bytes);
+    size_bytes <= 2 * row_bytes.unwrap_or(0) + MAX_UNCHECKED_SPLIT_BYTES
 }
 
 /// Returns the sum of the `sizes` of an upload's blobs, if they are within the limits.
@@ -625,7 +637,9 @@ mod tests {
 
     use super::*;
     use crate::action::{Action, Outbox};
-    use crate::directory::fixture::{create_context, create_resources};
+    use crate::directory::fixture::{
+        create_context, create_resources, get_job_id, install_report_program,
+    };
     use crate::message::TaskOutput;
 
     /// Uploads two blobs as `member`. Returns the response after each of their writes.
@@ -688,6 +702,17 @@ mod tests {
             responses[..],
             [Some(ResponseBody::Refused(Refusal::Storage(_))), None]
         ));
+    }
+
+    #[test]
+    fn coded_upload_that_exceeds_the_list_of_its_job_is_not_split() {
+        let mut outbox = Outbox::default();
+        let directory = &mut create_resources(&mut create_context(&mut outbox)).directory;
+        install_report_program(directory);
+        let job = directory.get_job(&get_job_id());
+        let sizes = [MAX_UNCHECKED_SPLIT_BYTES + 1, MAX_BUNDLE_BYTES as usize];
+        assert_eq!(sizes.map(|size| fits_coded_input(job, size)), [true, false]);
+        assert!(!fits_coded_input(None, sizes[0]));
     }
 
     #[test]

@@ -28,7 +28,7 @@ use quorate_component::retry::Backoff;
 use quorate_component::storage::StoredState;
 use quorate_math::{PrssKeys, SharingParameters};
 use quorate_transfer::content::Urgency;
-use quorate_types::ids::{Digest, PartyId, PlanDigest};
+use quorate_types::ids::{Digest, PartyId, PartySet, PlanDigest};
 use quorate_types::time::Timestamp;
 use rand::CryptoRng;
 
@@ -141,6 +141,22 @@ impl Reductions {
                 .into_iter()
                 .filter_map(move |(header, count)| (count >= min_count).then_some(header))
         }))
+    }
+
+    /// Returns the inputs with wrong seeds that leave fewer than 2t+1 of the `responsive_parties` a share of an awaited sum.
+    pub(crate) fn list_stalling_inputs(&self, responsive_parties: PartySet) -> BTreeSet<Digest> {
+        let quorum_size = self.party.keys.parameters.get_quorum_size();
+        let exchanges = (self
+            .reductions
+            .values()
+            .map(|reduction| &reduction.exchange))
+        .filter(|exchange| {
+            let reporters = PartySet::from_iter(exchange.invalid_headers.keys().copied());
+            exchange.is_awaited && (responsive_parties - reporters).len() < quorum_size
+        });
+        exchanges
+            .flat_map(|exchange| exchange.invalid_headers.values().flatten().copied())
+            .collect()
     }
 
     fn insert_reduction(

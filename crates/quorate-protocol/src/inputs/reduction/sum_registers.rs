@@ -88,21 +88,20 @@ mod tests {
             id.0[20] = byte;
             SumSource::Plan(job.clone(), 0).to_exchange_id(id)
         });
+        let mut values = Vec::new();
         for id in ids {
             let replacement = encode_value(&(id, Field::Prime, 1_usize, 1_usize));
             let replacement = postcard::from_bytes(&replacement).unwrap();
             let key = find_open_register(directory.get_registers(), &job, id, None);
-            decide_with_peers(
-                directory,
-                &[(
-                    key,
-                    encode_value(&Decision {
-                        epoch,
-                        id,
-                        replacement,
-                    }),
-                )],
-            );
+            values.push((
+                key,
+                encode_value(&Decision {
+                    epoch,
+                    id,
+                    replacement,
+                }),
+            ));
+            decide_with_peers(directory, &values);
         }
         let decisions = iter_decisions(directory.get_registers(), &job, epoch);
         let decisions = decisions.map(|(position, decision)| (position, decision.id));
