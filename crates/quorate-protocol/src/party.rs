@@ -370,6 +370,11 @@ impl Party {
         self.components.service.get_uploads().is_link_reserved(now)
     }
 
+    /// Returns the bytes per second of bulk data that all peers together may send, if the link is slow.
+    pub fn get_inbound_limit(&self) -> Option<u64> {
+        (self.components.service.get_uploads().link).get_inbound_limit()
+    }
+
     /// Returns whether the job `id` is archived, so that this party no longer holds inputs for it.
     pub fn is_job_archived(&self, id: &quorate_api::job_id::JobId) -> bool {
         (self.components.resources.directory.get_archive()).contains_job(id)

@@ -3,7 +3,7 @@
 
 use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU16, AtomicU64, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -12,6 +12,11 @@ use quorate_types::delivery::{Delivery, RANGE_PRIORITY};
 use tokio::sync::Notify;
 
 use crate::queue::SendQueue;
+
+/// Under a rate limit, a channel saves credit for at most this time.
+const MAX_CREDIT_DURATION: Duration = Duration::from_millis(50);
+/// A batch under a rate limit may overdraw its credit by this much.
+const MIN_CREDIT_BYTES: usize = 4 << 10;
 
 /// Byte counts of frames, with their headers and without the overhead of TLS and TCP.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, derive_more::Add, derive_more::Sum)]
@@ -60,6 +65,8 @@ struct ChannelState {
     /// Whether the writer has taken frames that it has not flushed.
     is_writing: bool,
     has_overflowed: bool,
+    /// What the remote end's rate limit still allows.
+    credit_bytes: f64,
     round_trip_times: [Option<Duration>; 3],
 }
 
@@ -68,12 +75,16 @@ struct ChannelState {
 pub(crate) struct Channel {
     /// Whether a part of an incomplete message has arrived.
     pub(crate) is_receiving: AtomicBool,
+    pub(crate) received_bytes: AtomicU64,
     state: Mutex<ChannelState>,
     drained: Notify,
     reservation_changed: Notify,
     is_reserved_locally: AtomicBool,
     is_reserved_remotely: AtomicBool,
     ignores_reservations: AtomicBool,
+    /// The rate limits in KiB per second that this end announces, and that it has got. They are 0 without one.
+    local_limit_kib: AtomicU16,
+    remote_limit_kib: AtomicU16,
 }
 
 impl Channel {
@@ -94,6 +105,37 @@ impl Channel {
 
     pub(crate) fn is_reserved_remotely(&self) -> bool {
         self.is_reserved_remotely.load(Ordering::Relaxed)
+    }
+
+    /// Sets the rate limit that the next keepalive announces.
+    pub(crate) fn set_local_limit(&self, limit_kib: u16) {
+        self.local_limit_kib.store(limit_kib, Ordering::Relaxed);
+    }
+
+    pub(crate) fn get_local_limit(&self) -> u16 {
+        self.local_limit_kib.load(Ordering::Relaxed)
+    }
+
+    /// Limits the rate of all but what a client waits for. [`Self::add_credit`] then has to be called on every tick.
+    pub(crate) fn set_remote_limit(&self, limit_kib: u16) {
+        if self.remote_limit_kib.swap(limit_kib, Ordering::Relaxed) != limit_kib {
+            self.add_credit(Duration::ZERO);
+        }
+    }
+
+    pub(crate) fn has_remote_limit(&self) -> bool {
+        self.remote_limit_kib.load(Ordering::Relaxed) > 0
+    }
+
+    /// Adds what the remote end's rate limit allows in `duration`.
+    pub(crate) fn add_credit(&self, duration: Duration) {
+        let rate = 1024.0 * f64::from(self.remote_limit_kib.load(Ordering::Relaxed));
+        let state = &mut *self.state.lock();
+        state.credit_bytes = (state.credit_bytes + rate * duration.as_secs_f64())
+            .min(rate * MAX_CREDIT_DURATION.as_secs_f64());
+        if let Some(writer) = &state.writer {
+            writer.0.notify_one();
+        }
     }
 
     pub(crate) fn set_ignores_reservations(&self, is_ignoring: bool) {
@@ -197,13 +239,24 @@ impl Channel {
         if state.writer.as_ref() != Some(writer) {
             return false;
         }
+        let is_ignoring = self.ignores_reservations.load(Ordering::Relaxed);
+        let is_limited = self.has_remote_limit() && !is_ignoring;
+        let credit_bytes = state.credit_bytes;
+        let has_credit = !is_limited || credit_bytes > 0.0;
         if let Some(queue) = &mut state.queue {
-            queue.priority_limit = match self.is_reserved_remotely() {
-                _ if self.ignores_reservations.load(Ordering::Relaxed) => None,
+            queue.priority_limit = match self.is_reserved_remotely() || !has_credit {
+                _ if is_ignoring => None,
                 true => Some(RANGE_PRIORITY - 1),
                 false => self.is_reserved_locally().then_some(RANGE_PRIORITY),
             };
+            let limit_bytes = match is_limited && has_credit {
+                true => limit_bytes.min(credit_bytes as usize + MIN_CREDIT_BYTES),
+                false => limit_bytes,
+            };
             queue.fill_batch(batch, limit_bytes);
+        }
+        if is_limited && has_credit {
+            state.credit_bytes -= batch.len() as f64;
         }
         state.is_writing = !batch.is_empty();
         if !state.is_writing {

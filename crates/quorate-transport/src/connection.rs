@@ -59,6 +59,7 @@ struct Liveness {
     is_reader_blocked: bool,
     is_keepalive_due: bool,
     has_announced_reservation: bool,
+    announced_limit_kib: u16,
     /// The remote clock minus the local clock at the arrival of the last keepalive.
     clock_offset_us: Option<u32>,
 }
@@ -155,6 +156,7 @@ impl Connection<'_> {
         self.counters
             .received_bytes
             .fetch_add(frame_bytes as u64, Ordering::Relaxed);
+        (self.channel.received_bytes).fetch_add(frame_bytes as u64, Ordering::Relaxed);
         match received {
             Received::Message(bytes) => {
                 liveness.lock().is_reader_blocked = true;
@@ -182,6 +184,7 @@ impl Connection<'_> {
     fn handle_keepalive(&self, keepalive: Keepalive, liveness: &Mutex<Liveness>) {
         if let Some(channel) = self.reserved_channel {
             channel.set_remote_reservation(keepalive.is_link_reserved);
+            channel.set_remote_limit(keepalive.rate_limit_kib);
         }
         let now_us = get_clock_us();
         if let Some(echo_us) = keepalive.echo_us {
@@ -256,8 +259,12 @@ impl Connection<'_> {
         let is_link_reserved = self.channel.is_reserved_locally();
         let was_reserved =
             std::mem::replace(&mut liveness.has_announced_reservation, is_link_reserved);
-        liveness.is_keepalive_due |= is_link_reserved != was_reserved;
+        let rate_limit_kib = self.channel.get_local_limit();
+        let announced_kib = liveness.announced_limit_kib;
+        liveness.is_keepalive_due |= is_link_reserved != was_reserved
+            || rate_limit_kib.abs_diff(announced_kib) > announced_kib / 8;
         std::mem::take(&mut liveness.is_keepalive_due).then(|| {
+            liveness.announced_limit_kib = rate_limit_kib;
             let sent_at_us = get_clock_us();
             let echo_us = liveness
                 .clock_offset_us
@@ -266,6 +273,7 @@ impl Connection<'_> {
                 sent_at_us,
                 echo_us,
                 is_link_reserved,
+                rate_limit_kib,
             }
         })
     }

@@ -63,6 +63,8 @@ pub(crate) struct Keepalive {
     pub(crate) echo_us: Option<u32>,
     /// Whether the sender has reserved its link for its bank.
     pub(crate) is_link_reserved: bool,
+    /// The KiB per second of bulk data that the sender's slow link takes from the receiver, or 0 without a limit.
+    pub(crate) rate_limit_kib: u16,
 }
 
 impl Header {
@@ -92,11 +94,14 @@ impl Header {
                 sent_at_us,
                 echo_us,
                 is_link_reserved,
+                rate_limit_kib,
             }) => (
                 3,
                 [
                     sent_at_us,
-                    u32::from(echo_us.is_some()) | u32::from(is_link_reserved) << 1,
+                    u32::from(echo_us.is_some())
+                        | u32::from(is_link_reserved) << 1
+                        | u32::from(rate_limit_kib) << 16,
                     echo_us.unwrap_or(0),
                 ],
             ),
@@ -117,11 +122,14 @@ impl Header {
                 chunk_bytes,
             }),
             (2, [message_id, 0, 0]) => Ok(Self::Abort { message_id }),
-            (3, [sent_at_us, flags @ 0..4, echo_us]) => Ok(Self::Keepalive(Keepalive {
-                sent_at_us,
-                echo_us: (flags & 1 != 0).then_some(echo_us),
-                is_link_reserved: flags & 2 != 0,
-            })),
+            (3, [sent_at_us, flags, echo_us]) if flags & 0xfffc == 0 => {
+                Ok(Self::Keepalive(Keepalive {
+                    sent_at_us,
+                    echo_us: (flags & 1 != 0).then_some(echo_us),
+                    is_link_reserved: flags & 2 != 0,
+                    rate_limit_kib: (flags >> 16) as u16,
+                }))
+            }
             (4, [0, 0, 0]) => Ok(Self::ConnectionLimit),
             (5, fields) => Ok(Self::Process(ProcessId(fields))),
             (6, [0, 0, 0]) => Ok(Self::AdmissionPending),
@@ -155,6 +163,7 @@ mod tests {
             sent_at_us: 5,
             echo_us: Some(9),
             is_link_reserved: true,
+            rate_limit_kib: 258,
         });
         for (header, expected) in [
             (chunk, [1, 7, 0, 0, 0, 2, 1, 0, 0, 3, 0, 0, 0]),
@@ -193,7 +202,7 @@ mod tests {
                 },
                 [10, 2, 1, 0, 0, 3, 0, 0, 0, 0, 0, 0, 0],
             ),
-            (keepalive, [3, 5, 0, 0, 0, 3, 0, 0, 0, 9, 0, 0, 0]),
+            (keepalive, [3, 5, 0, 0, 0, 3, 0, 2, 1, 9, 0, 0, 0]),
         ] {
             let mut encoded = Vec::new();
             header.encode_into(&mut encoded);

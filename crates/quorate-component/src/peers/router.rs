@@ -93,6 +93,8 @@ pub struct Router {
     next_early_heartbeat_at: Timestamp,
     last_event_at: Timestamp,
     is_link_slow: bool,
+    /// When the parties other than the self-suspects were last a near quorum.
+    substituted_at: Timestamp,
     started_at: Timestamp,
 }
 
@@ -191,6 +193,7 @@ impl Router {
             next_early_heartbeat_at: now,
             last_event_at: now,
             is_link_slow: false,
+            substituted_at: Timestamp::default(),
             started_at: now,
         }
     }
@@ -212,10 +215,25 @@ impl Router {
     /// Returns whether the present parties are a quorum without `excluded_parties`, and without those that are distant
     /// when these are counted too.
     pub fn has_near_quorum_without(&self, now: Timestamp, excluded_parties: PartySet) -> bool {
-        let parties = self.get_present_peers(now) | PartySet::from_iter([self.party]);
+        let parties = self.get_present_peers(now)
+            | self.get_reported_parties()
+            | PartySet::from_iter([self.party]);
         let quorum_size = self.parameters.get_quorum_size();
         let distant_peers = find_distant_peers(&self.get_view(0), parties, self.party, quorum_size);
         (parties - excluded_parties - distant_peers).len() >= quorum_size
+    }
+
+    /// If this party's link is slow, returns the parties that the latest report of a peer calls healthy.
+    /// Its own queue would otherwise make it look needed, and the traffic of jobs would then keep that queue full.
+    fn get_reported_parties(&self) -> PartySet {
+        let reports = self.peers.iter().filter_map(|peer| peer.report);
+        (reports
+            .filter(|_| self.is_link_slow)
+            .max_by_key(|&(_, time)| time))
+        .map_or_else(PartySet::default, |(report, _)| {
+            ((report.heard_parties | PartySet::from_iter([report.party])) - report.suspects)
+                & PartySet::with_all(self.peers.len())
+        })
     }
 
     /// Returns the links as of the last [`Self::update_routes`].
@@ -599,10 +617,17 @@ impl Router {
         let (quorum_size, view) = (self.parameters.get_quorum_size(), self.get_view(0));
         let find_distant = |parties| find_distant_peers(&view, parties, self.party, quorum_size);
         // A reservation outlasts its cause, so a distant peer is no substitute for a near self-suspect.
-        let candidates = healthy_parties | (view.self_suspects & responsive_parties);
-        let substitutes = healthy_parties - find_distant(candidates);
+        let substitutes =
+            healthy_parties | (self.get_reported_parties() - view.self_suspects - faulty_parties);
+        let substitutes =
+            substitutes - find_distant(substitutes | (view.self_suspects & responsive_parties));
         self.view.distant_peers = find_distant(healthy_parties);
-        self.view.standbys = match substitutes.len() < quorum_size {
+        if substitutes.len() >= quorum_size {
+            self.substituted_at = now;
+        }
+        // A slow link cannot stand in for a party that is frozen for a moment, and no member leaves a committee.
+        let grace_period = BRIEF_ABSENCE_DURATION * u32::from(self.is_link_slow);
+        self.view.standbys = match now - self.substituted_at > grace_period {
             true => PartySet::default(),
             false => self.view.self_suspects,
         };

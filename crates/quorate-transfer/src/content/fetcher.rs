@@ -8,7 +8,6 @@ use std::ops::{Bound, Range};
 
 use bytes::Bytes;
 use quorate_component::peers::timeouts::RESERVED_LINK_TIMEOUT;
-use quorate_component::retry::CHUNK_BYTES;
 use quorate_types::ids::{Digest, PartyId, PartySet};
 use quorate_types::time::Timestamp;
 
@@ -81,8 +80,6 @@ pub(super) struct Fetcher {
     paused_urgency: Option<Urgency>,
     /// Until this time, the party's own link counts as slow although it is not reserved.
     pub(super) slow_link_until: Timestamp,
-    /// On a slow link, the limit for the requested bytes that nobody waits for.
-    pub(super) background_window_bytes: Option<u64>,
     /// Whether the previous roster epoch is a further source.
     pub(super) has_predecessor: bool,
 }
@@ -103,7 +100,6 @@ impl Default for Fetcher {
             ],
             paused_urgency: None,
             slow_link_until: Timestamp::default(),
-            background_window_bytes: None,
             has_predecessor: false,
         }
     }
@@ -121,40 +117,6 @@ impl Fetcher {
     pub(super) fn is_fetching(&self, digest: Digest) -> bool {
         (self.blobs.get(&digest)).is_some_and(|blob| blob.phase == Phase::Fetching)
             && !self.is_lost(digest)
-    }
-
-    pub(super) fn has_requests(&self) -> bool {
-        !self.requests.is_empty()
-    }
-
-    /// Returns the number of chunks that the window of a slow link leaves to a request of this `urgency`.
-    fn count_allowed_chunks(&self, urgency: Urgency) -> u32 {
-        let Some(window_bytes) = self
-            .background_window_bytes
-            .filter(|_| !urgency.is_awaited())
-        else {
-            return MAX_REQUEST_CHUNK_COUNT;
-        };
-        let requested_bytes: u64 = self.lanes.iter().map(|lane| lane.requested_bytes).sum();
-        let chunk_count = window_bytes.saturating_sub(requested_bytes) / CHUNK_BYTES;
-        chunk_count.min(MAX_REQUEST_CHUNK_COUNT.into()) as u32
-    }
-
-    /// Withdraws the least urgent requests that exceed twice the window of a slow link.
-    fn cancel_excess_requests(&mut self, context: &mut Context) {
-        let Some(window_bytes) = self.background_window_bytes else {
-            return;
-        };
-        let requests = (self.requests.iter()).filter(|(_, request)| !request.urgency.is_awaited());
-        let mut keys = Vec::from_iter(requests.map(|(&key, request)| (request.urgency, key)));
-        keys.sort_unstable();
-        let mut requested_bytes = 0;
-        for (_, key) in keys {
-            requested_bytes += self.requests[&key].pending_chunks.len() as u64 * CHUNK_BYTES;
-            if requested_bytes > 2 * (window_bytes + CHUNK_BYTES) {
-                self.cancel_request(context, key);
-            }
-        }
     }
 
     pub(super) fn is_lost(&self, digest: Digest) -> bool {
@@ -286,7 +248,7 @@ impl Fetcher {
         if complete.is_some() {
             self.stop_fetching(context, digest);
         }
-        if is_finished || self.background_window_bytes.is_some() {
+        if is_finished {
             self.send_requests(context);
         }
         complete
@@ -371,7 +333,6 @@ impl Fetcher {
         for key in cancelled_keys {
             self.cancel_request(context, key);
         }
-        self.cancel_excess_requests(context);
         for window in self.lanes.iter_mut().flat_map(Lane::iter_windows_mut) {
             window.expire_measurements(context.now);
         }
@@ -401,9 +362,6 @@ impl Fetcher {
             let Some(&key @ (_, sequence, digest)) = next_key.filter(is_active) else {
                 break;
             };
-            if self.count_allowed_chunks(key.0) == 0 {
-                return false;
-            }
             let allowed_peers = self.get_allowed_sources(context, key.0);
             let Some(blob) = self.blobs.get_mut(&digest).filter(|_| !lane.is_full()) else {
                 return false;
@@ -456,13 +414,13 @@ impl Fetcher {
         (urgency, _, digest): QueueKey,
         peer: PartyId,
     ) {
-        let allowed_count = self.count_allowed_chunks(urgency);
         let Some(blob) = self.blobs.get_mut(&digest) else {
             return;
         };
         let lane = &mut self.lanes[urgency.get_lane_index()];
         let window = lane.get_window_mut(peer);
-        let chunks = (blob.data).request_chunks(window.count_free_chunks().min(allowed_count));
+        let chunks =
+            (blob.data).request_chunks(window.count_free_chunks().min(MAX_REQUEST_CHUNK_COUNT));
         let size_bytes = blob.data.get_size_bytes(chunks.clone());
         let request = Request {
             peer,

@@ -239,16 +239,6 @@ impl Content {
         self.fetcher.slow_link_until = time;
     }
 
-    /// Limits the requested bytes of the blobs that nobody waits for, or removes that limit.
-    pub fn set_background_window(&mut self, window_bytes: Option<u64>) {
-        self.fetcher.background_window_bytes = window_bytes;
-    }
-
-    /// Returns whether any request for a blob is outstanding.
-    pub fn has_requests(&self) -> bool {
-        self.fetcher.has_requests()
-    }
-
     /// Returns whether the link has room for a peer's request of this `urgency`.
     pub fn may_serve(&self, now: Timestamp, urgency: Urgency) -> bool {
         now >= self.link_reserved_until || urgency.is_awaited()

@@ -187,24 +187,6 @@ fn a_more_urgent_blob_gets_a_third_source_on_a_slow_link() {
 }
 
 #[test]
-fn the_window_of_a_slow_link_limits_only_the_blobs_that_nobody_waits_for() {
-    let mut harness = Harness::new();
-    let count_chunks = |harness: &mut Harness| -> usize {
-        harness.advance_time(TICK_INTERVAL);
-        let requests = harness.requests.drain(..);
-        requests.map(|(_, _, chunks)| chunks.len()).sum()
-    };
-    let size_bytes = 8 * CHUNK_BYTES as usize;
-    harness.add_need(build_blob(1, size_bytes).0, harness.now);
-    assert_eq!(count_chunks(&mut harness), 8);
-    (harness.content).set_background_window(Some(2 * CHUNK_BYTES));
-    assert_eq!(count_chunks(&mut harness), 2);
-    assert!(matches!(harness.messages[..], [(_, Message::Cancel(..))]));
-    harness.load_blob(build_blob(2, size_bytes).0, 0);
-    assert_eq!(count_chunks(&mut harness), 8);
-}
-
-#[test]
 fn a_request_over_a_slow_link_lasts_while_its_source_delivers() {
     let mut harness = Harness::new();
     harness.content.set_slow_link_until(Timestamp(u64::MAX));

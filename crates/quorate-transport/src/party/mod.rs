@@ -7,6 +7,7 @@ mod clients;
 mod datagram_tests;
 mod fence;
 mod greeting;
+mod inbound_limit;
 mod overflow;
 mod pacer;
 mod peer;
@@ -14,9 +15,11 @@ mod peer;
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
-use std::time::Duration;
+use std::sync::atomic::Ordering;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use parking_lot::Mutex;
 use quorate_types::delivery::Delivery;
 use quorate_types::entropy::Entropy;
 use quorate_types::ids::{ClientId, MemberId, PartyId, PartySet};
@@ -26,6 +29,7 @@ use tokio_util::sync::DropGuard;
 use self::clients::Clients;
 pub use self::fence::FENCE_REASON;
 use self::fence::Fence;
+use self::inbound_limit::InboundLimit;
 use self::pacer::{PacedMessage, Pacer};
 use self::peer::Peer;
 use crate::channel::Traffic;
@@ -97,6 +101,9 @@ struct PartyState {
     peer_budgets: [InboundBudget; 2],
     clients: Clients,
     pacer: Pacer,
+    inbound_limit: Mutex<InboundLimit>,
+    /// When the channels under a peer's rate limit last got credit.
+    credited_at: Mutex<Instant>,
     handle_event: Box<dyn Fn(PartyEvent) + Send + Sync>,
 }
 
@@ -159,6 +166,7 @@ impl PartyEndpoint {
     ) -> Result<Self, TransportError> {
         let (connector, shutdown) = Connector::new(config, listener.get_sockets())?;
         let peers: Vec<Peer> = connector.get_parties().map(Peer::new).collect();
+        let party_count = peers.len();
         let shared = Arc::new(PartyState {
             connector,
             process: ProcessId(Entropy::System.random()),
@@ -170,6 +178,8 @@ impl PartyEndpoint {
             ],
             clients: Clients::new(),
             pacer: Pacer::default(),
+            inbound_limit: InboundLimit::new(Instant::now(), party_count).into(),
+            credited_at: Instant::now().into(),
             handle_event: Box::new(handle_event),
         });
         listener.add_service(&shared);
@@ -208,10 +218,29 @@ impl PartyEndpoint {
         }
     }
 
+    /// Asks the peers to send at most `bytes_per_second` of bulk data together, besides what clients wait for. Call it on
+    /// every tick, which also paces what this party sends under the limits of others.
+    pub fn set_inbound_limit(&self, bytes_per_second: Option<u64>) {
+        let (now, peers) = (Instant::now(), &self.shared.peers);
+        let duration = now - std::mem::replace(&mut *self.shared.credited_at.lock(), now);
+        let channels = peers.iter().map(|peer| peer.get_channel(Lane::Bulk));
+        (channels
+            .clone()
+            .filter(|channel| channel.has_remote_limit()))
+        .for_each(|channel| channel.add_credit(duration));
+        let sizes = channels.map(|channel| channel.received_bytes.load(Ordering::Relaxed));
+        let mut limit = self.shared.inbound_limit.lock();
+        let rates = limit.divide_rate(now, bytes_per_second.unwrap_or(0), sizes);
+        for (peer, rate) in peers.iter().zip(rates) {
+            let limit_kib = rate.div_ceil(1024).try_into().unwrap_or(0);
+            peer.get_channel(Lane::Control).set_local_limit(limit_kib);
+        }
+    }
+
     /// While the link is reserved, this party and its peers hold back the bulk messages between them,
     /// except for this party's uploads and the data that clients wait for. Call it on every tick.
-    /// `is_dispensable` gets the reserving peers, and tells whether the cluster has a quorum without
-    /// all reserving parties. Otherwise all reservations are ignored.
+    /// `is_dispensable` gets the peers with a reservation or a rate limit, and tells whether the cluster has a
+    /// quorum without them. Otherwise all of those are ignored.
     pub fn set_link_reserved(
         &self,
         is_reserved: bool,
@@ -219,9 +248,8 @@ impl PartyEndpoint {
     ) {
         let peers = &self.shared.peers;
         let is_reserving = |peer: &PartyId| {
-            peers[peer.to_index()]
-                .get_channel(Lane::Bulk)
-                .is_reserved_remotely()
+            let channel = peers[peer.to_index()].get_channel(Lane::Bulk);
+            channel.is_reserved_remotely() || channel.has_remote_limit()
         };
         let reserving_peers: PartySet = PartySet::with_all(peers.len())
             .iter()

@@ -162,6 +162,34 @@ async fn a_reserved_link_carries_only_uploads_and_control_messages_until_it_is_r
 }
 
 #[tokio::test]
+async fn a_rate_limit_holds_bulk_data_until_it_has_credit_or_the_quorum_needs_the_link() {
+    let cluster = Cluster::new(3);
+    let [mut slow, mut peer, _other] = cluster.start_parties().await;
+    let list = Delivery::Bulk {
+        class: TrafficClass::CatchUp,
+        priority: 0,
+        tag: None,
+    };
+    slow.endpoint.set_inbound_limit(Some(3 << 10));
+    slow.send_message(1, "vote", Delivery::Control);
+    assert_eq!(peer.receive_message().await.1, "vote");
+    peer.send_message(0, "share", build_bulk_delivery(0));
+    peer.send_message(0, "list", list);
+    assert_eq!(slow.receive_message().await.1, "list");
+    peer.endpoint.set_inbound_limit(None);
+    assert_eq!(slow.receive_message().await.1, "share");
+
+    // This takes a minute under the limit.
+    let piece = "x".repeat(60 << 10).leak();
+    peer.send_message(0, piece, build_bulk_delivery(0));
+    peer.endpoint.set_inbound_limit(None);
+    peer.send_message(0, "list", list);
+    assert_eq!(slow.receive_message().await.1, "list");
+    (peer.endpoint).set_link_reserved(false, |peers| peers.is_empty());
+    assert_eq!(slow.receive_message().await.1, *piece);
+}
+
+#[tokio::test]
 async fn the_id_of_a_member_implies_no_party() {
     let cluster = Cluster::new(2);
     let build_config = |index| {

@@ -100,3 +100,37 @@ fn only_the_links_of_a_standby_may_lose_heartbeats_for_two_seconds() {
         cases.map(|(standby, is_slow)| measure_silence(PartyId(standby), is_slow).as_secs());
     assert_eq!(seconds, [2, 2, 0, 0, 0]);
 }
+
+/// Returns for how long party 0, on a slow link, stays a standby after it last hears party 1.
+fn measure_standby_time(is_heard_by_others: bool) -> Option<Duration> {
+    let parameters = SharingParameters::new(4, 1).unwrap();
+    let [mut router, mut peers @ ..] =
+        [0, 1, 2, 3].map(|index| Router::new(PartyId(index), parameters, START));
+    router.set_link_slow(true);
+    let is_needed = |&time: &Duration| {
+        let now = START + time;
+        router.advance_time(now);
+        let is_heard = |party| party != PartyId(1) || time <= FAULT_TIME;
+        for peer in peers.iter_mut().filter(|peer| is_heard(peer.party)) {
+            for other in PartySet::with_all(4).without_party(peer.party).iter() {
+                if is_heard_by_others || is_heard(other) {
+                    peer.record_message(now, other);
+                }
+            }
+            router.record_message(now, peer.party);
+            router.handle_heartbeat(now, peer.party, &peer.build_heartbeat(now, router.party));
+        }
+        router.update_routes(now);
+        let own_party = PartySet::from_iter([router.party]);
+        router.update_health(now, own_party, PartySet::default());
+        router.view.standbys.is_empty()
+    };
+    let time = (1..500).map(|index| TICK_INTERVAL * index).find(is_needed);
+    time.map(|time| time - FAULT_TIME)
+}
+
+#[test]
+fn a_party_on_a_slow_link_is_needed_only_if_its_peers_miss_another_one_too() {
+    assert_eq!(measure_standby_time(true), None);
+    assert!(measure_standby_time(false).is_some_and(|time| time < Duration::from_secs(4)));
+}

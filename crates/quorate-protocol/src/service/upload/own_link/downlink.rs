@@ -1,19 +1,22 @@
-//! Notices a slow downlink while the party fetches, and limits the fetches that nobody waits for.
+//! Notices a slow downlink, and finds the rate of bulk data that keeps its queue short.
 //!
-//! Those of open jobs would otherwise keep the link's queue full until the bank submits. Its uploads
-//! then lose seconds to late acknowledgements (`journal/slow-downlink.md`).
+//! Preparations, spare copies and results would otherwise fill it from all peers at once. Heartbeats are then lost, and
+//! the bank's next uploads lose seconds to late acknowledgements (`journal/slow-downlink.md`).
 
 use std::time::Duration;
 
 use quorate_api::transfer::timeouts::{RELAY_QUEUE_DELAY, REPORT_INTERVAL};
 use quorate_api::transfer::{MIN_RATE, SLOW_RATE};
-use quorate_component::peers::timeouts::SUSPICION_DURATION;
-use quorate_component::retry::CHUNK_BYTES;
 use quorate_types::time::{TICK_INTERVAL, Timestamp};
 
-/// This many consecutive intervals with a queue at a low rate show a slow link.
+use super::reservation::MAX_DURATION;
+
+/// This many intervals with a queue at a low rate show a slow link.
 const MIN_QUEUED_COUNT: u32 = 3;
-const MAX_WINDOW_BYTES: u64 = 64 << 20;
+/// The factors of the limit: at a queue, per interval near the capacity, and per interval beyond it.
+const BACKOFF_FACTOR: f64 = 0.75;
+const PROBING_FACTOR: f64 = 1.04;
+const GROWTH_FACTOR: f64 = 1.25;
 
 /// What the party has observed since [`Interval::started_at`].
 #[derive(Default)]
@@ -25,18 +28,20 @@ struct Interval {
     total_queueing_delay: Duration,
     /// A party that lacks CPU time reads its heartbeats late, whatever its link is.
     max_tick_delay: Duration,
-    was_idle: bool,
 }
 
+/// Rates are in bytes per second.
 #[derive(Default)]
 pub(super) struct Downlink {
     received_bytes: u64,
     ticked_at: Timestamp,
     interval: Interval,
-    queued_count: u32,
+    /// The number and the total rate of the intervals since the queue was last short.
+    queued_intervals: (u32, f64),
     slow_until: Timestamp,
-    /// `None` until the link has been slow for an interval.
-    window_bytes: Option<u64>,
+    /// The rate at which the link last had a queue.
+    capacity: f64,
+    limit: Option<f64>,
 }
 
 impl Downlink {
@@ -50,25 +55,19 @@ impl Downlink {
         self.slow_until
     }
 
-    /// Returns the limit for the requested bytes that nobody waits for, if the link is slow.
-    pub(super) fn get_window_bytes(&self) -> Option<u64> {
-        self.window_bytes
+    /// Returns the bytes per second of bulk data that all peers together may send, if the link is slow.
+    pub(super) fn get_rate_limit(&self) -> Option<u64> {
+        self.limit.map(|rate| rate as u64)
     }
 
     /// Records the typical `queueing_delay` of heartbeats. `is_slow` tells whether other evidence shows a slow link.
-    pub(super) fn handle_tick(
-        &mut self,
-        now: Timestamp,
-        queueing_delay: Duration,
-        (is_fetching, is_slow): (bool, bool),
-    ) {
+    pub(super) fn handle_tick(&mut self, now: Timestamp, queueing_delay: Duration, is_slow: bool) {
         let interval = &mut self.interval;
         let tick_delay =
             (now - std::mem::replace(&mut self.ticked_at, now)).saturating_sub(TICK_INTERVAL);
         interval.max_tick_delay = interval.max_tick_delay.max(tick_delay);
         interval.tick_count += 1;
         interval.total_queueing_delay += queueing_delay;
-        interval.was_idle |= !is_fetching;
         let duration = now - interval.started_at;
         if duration < REPORT_INTERVAL {
             return;
@@ -80,27 +79,41 @@ impl Downlink {
         };
         let interval = std::mem::replace(interval, next_interval);
         let size_bytes = (self.received_bytes).saturating_sub(interval.first_received_bytes);
-        let rate = size_bytes as f64 / duration.as_secs_f64();
         let has_queue = interval.total_queueing_delay / interval.tick_count
             > RELAY_QUEUE_DELAY / 2 + 2 * interval.max_tick_delay;
-        let is_limiting =
-            has_queue && !interval.was_idle && (MIN_RATE / 2.0..SLOW_RATE).contains(&rate);
-        self.queued_count = (self.queued_count + 1) * u32::from(is_limiting);
-        if rate > 2.0 * SLOW_RATE {
-            self.slow_until = Timestamp::default();
-        } else if self.queued_count >= MIN_QUEUED_COUNT || (is_limiting && now < self.slow_until) {
-            self.slow_until = now + SUSPICION_DURATION;
-        }
-        // The window follows the queue, so that it also finds a link that has become fast.
-        let window_bytes = match self.window_bytes {
-            None if interval.was_idle || !has_queue => MAX_WINDOW_BYTES.min(4 * size_bytes),
-            None => size_bytes,
-            Some(window_bytes) if has_queue => (window_bytes * 3 / 4).min(2 * size_bytes),
-            Some(window_bytes) if interval.was_idle => window_bytes,
-            Some(window_bytes) => (window_bytes * 3 / 2).min(MAX_WINDOW_BYTES),
+        let rate = size_bytes as f64 / duration.as_secs_f64();
+        self.update_limit(now, (rate, has_queue), is_slow);
+    }
+
+    fn update_limit(&mut self, now: Timestamp, (rate, has_queue): (f64, bool), is_slow: bool) {
+        let (count, total_rate) = self.queued_intervals;
+        self.queued_intervals = match has_queue {
+            true => (count + 1, total_rate + rate),
+            false => (0, 0.0),
         };
-        self.window_bytes =
-            (is_slow || now < self.slow_until).then_some(window_bytes.max(CHUNK_BYTES));
+        // Lost packets make the arrivals bursty.
+        let mean_rate = (total_rate + rate) / f64::from(count + 1);
+        if has_queue
+            && (MIN_RATE / 2.0..SLOW_RATE).contains(&mean_rate)
+            && (count + 1 >= MIN_QUEUED_COUNT || self.limit.is_some())
+        {
+            (self.slow_until, self.capacity) = (now + MAX_DURATION, mean_rate);
+            let limit = BACKOFF_FACTOR * self.limit.unwrap_or(mean_rate);
+            self.limit = Some(limit.clamp(mean_rate / 2.0, BACKOFF_FACTOR * mean_rate));
+        } else if let Some(limit) = &mut self.limit {
+            if rate > 2.0 * SLOW_RATE && mean_rate > SLOW_RATE {
+                self.slow_until = Timestamp::default();
+            }
+            *limit *= match *limit < 1.25 * self.capacity {
+                _ if rate < *limit / 2.0 => 1.0,
+                true => PROBING_FACTOR,
+                false => GROWTH_FACTOR,
+            };
+        } else if is_slow {
+            self.capacity = SLOW_RATE / 4.0;
+            self.limit = Some(self.capacity);
+        }
+        self.limit.take_if(|_| !is_slow && now >= self.slow_until);
     }
 }
 
@@ -108,34 +121,32 @@ impl Downlink {
 mod tests {
     use super::*;
 
-    const ROUND_TRIP_SECONDS: f64 = 0.1;
-
-    /// A party that always has blobs to fetch, behind a first-in, first-out queue.
+    /// A party to which its peers always have data to send, behind a first-in, first-out queue of 150 ms.
     #[derive(Default)]
     struct Model {
         downlink: Downlink,
         now: Timestamp,
         received_bytes: f64,
-        queueing_delay: Duration,
+        queued_bytes: f64,
+        dropped_bytes: f64,
     }
 
     impl Model {
-        /// Runs `tick_count` ticks of `tick_duration`, and returns the longest delay in the second half of them.
-        fn run_ticks(&mut self, mbit: f64, tick_duration: Duration, tick_count: u32) -> Duration {
-            let (rate, mut max_delay) = (mbit * MIN_RATE, Duration::ZERO);
-            for index in 0..tick_count {
-                let window_bytes = self.downlink.get_window_bytes().unwrap_or(12 << 20) as f64;
-                let seconds = (window_bytes / rate).max(ROUND_TRIP_SECONDS);
-                self.queueing_delay = Duration::from_secs_f64(seconds - ROUND_TRIP_SECONDS);
-                self.received_bytes += window_bytes / seconds * tick_duration.as_secs_f64();
-                self.now = self.now + tick_duration;
+        fn run_for(&mut self, mbit: f64, duration_seconds: u32) {
+            let (rate, seconds) = (mbit * MIN_RATE, TICK_INTERVAL.as_secs_f64());
+            for _ in 0..50 * duration_seconds {
+                let limit = self.downlink.get_rate_limit();
+                self.queued_bytes += limit.map_or(2.0 * rate, |limit| limit as f64) * seconds;
+                let size_bytes = self.queued_bytes.min(rate * seconds);
+                self.received_bytes += size_bytes;
+                let excess_bytes = (self.queued_bytes - size_bytes - 0.15 * rate).max(0.0);
+                self.queued_bytes -= size_bytes + excess_bytes;
+                self.dropped_bytes += excess_bytes;
+                self.now = self.now + TICK_INTERVAL;
                 self.downlink.set_received_bytes(self.received_bytes as u64);
-                (self.downlink).handle_tick(self.now, self.queueing_delay, (true, false));
-                if index > tick_count / 2 {
-                    max_delay = max_delay.max(self.queueing_delay);
-                }
+                let delay = Duration::from_secs_f64(self.queued_bytes.max(0.0) / rate);
+                self.downlink.handle_tick(self.now, delay, false);
             }
-            max_delay
         }
 
         fn is_slow(&self) -> bool {
@@ -144,30 +155,31 @@ mod tests {
     }
 
     #[test]
-    fn a_slow_link_keeps_a_short_queue_until_it_becomes_fast() {
-        for mbit in [3.0, 10.0, 20.0] {
+    fn a_slow_link_is_used_without_loss_until_it_becomes_fast() {
+        for mbit in [1.0, 10.0, 20.0] {
             let mut model = Model::default();
-            model.run_ticks(mbit, TICK_INTERVAL, 60);
+            model.run_for(mbit, 2);
             assert!(model.is_slow(), "{mbit}");
+            model.dropped_bytes = 0.0;
             let received_bytes = model.received_bytes;
-            let max_delay = model.run_ticks(mbit, TICK_INTERVAL, 1000);
-            assert!(model.is_slow() && max_delay < Duration::from_millis(150));
-            assert!(model.received_bytes - received_bytes > 0.9 * 20.0 * mbit * MIN_RATE);
-            model.run_ticks(1000.0, TICK_INTERVAL, 150);
-            assert!(!model.is_slow() && model.downlink.get_window_bytes().is_none());
+            model.run_for(mbit, 60);
+            assert!(model.is_slow() && model.dropped_bytes == 0.0, "{mbit}");
+            assert!(model.received_bytes - received_bytes > 0.75 * 60.0 * mbit * MIN_RATE);
+            model.run_for(1000.0, 12);
+            assert!(!model.is_slow() && model.downlink.get_rate_limit().is_none());
         }
     }
 
     #[test]
     fn neither_a_full_fast_link_nor_a_lack_of_cpu_time_counts_as_slow() {
         let mut model = Model::default();
-        model.run_ticks(100.0, TICK_INTERVAL, 500);
-        assert!(!model.is_slow() && model.queueing_delay > RELAY_QUEUE_DELAY);
+        model.run_for(100.0, 10);
+        assert!(!model.is_slow() && model.dropped_bytes > 0.0);
 
         let (mut downlink, delay) = (Downlink::default(), Duration::from_millis(100));
         for index in 1..100 {
             downlink.set_received_bytes(100_000 * u64::from(index));
-            downlink.handle_tick(Timestamp(0) + delay * index, delay, (true, false));
+            downlink.handle_tick(Timestamp(0) + delay * index, delay, false);
         }
         assert_eq!(downlink.get_slow_link_end(), Timestamp::default());
     }

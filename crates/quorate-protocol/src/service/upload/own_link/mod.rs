@@ -29,13 +29,18 @@ impl OwnLink {
         self.reservation.is_needed(now)
     }
 
-    /// Returns whether uploads or fetches have recently shown a slow link.
+    /// Returns whether the uploads or the downlink have recently shown a slow link.
     pub(crate) fn is_slow(&self, now: Timestamp) -> bool {
         now < self.get_slow_link_end()
     }
 
     fn get_slow_link_end(&self) -> Timestamp {
         (self.reservation.get_slow_link_end()).max(self.downlink.get_slow_link_end())
+    }
+
+    /// Returns the bytes per second of bulk data that all peers together may send, if the link is slow.
+    pub(crate) fn get_inbound_limit(&self) -> Option<u64> {
+        self.downlink.get_rate_limit()
     }
 
     /// Records the total size of all that the process has received.
@@ -78,13 +83,12 @@ impl OwnLink {
         } else if (self.reservation).poll_release(transfers.get_fast_sample_time()) {
             resources.engine.release_link(context);
         }
-        let states = (content.has_requests(), self.is_slow(now));
-        (self.downlink).handle_tick(now, context.peer_view.queueing_delay, states);
+        let is_slow = now < self.reservation.get_slow_link_end();
+        (self.downlink).handle_tick(now, context.peer_view.queueing_delay, is_slow);
         // Its peers would otherwise send it the pieces of preparations.
         if now < self.downlink.get_slow_link_end() {
             (resources.engine).reserve_link_until(context, now + reservation::MIN_DURATION);
         }
         content.set_slow_link_until(self.get_slow_link_end());
-        content.set_background_window(self.downlink.get_window_bytes());
     }
 }
