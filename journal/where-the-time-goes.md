@@ -171,3 +171,7 @@ while 30 jobs are prepared and their inputs arrive? That needs the 101 machines 
 
 On one host the slow bank's uplink [is now full from its first second](slow-downlink.md). Separate machines have another queue, packets of 60,000 bytes and cores of their own, and gave the worse waits.
 Does the gain hold there, over five schedules in turn, and what delays the last job? That needs the 12 machines, for about a quarter of an hour.
+
+## Question for separate machines: a hundred parties without their own remedies
+
+The profile showed [what collapses](many-jobs-at-a-hundred.md). With those causes removed, do 30 jobs end, with all parties and with 33 down, and what is the limit then? That needs the 101 machines again.

@@ -622,14 +622,15 @@ impl Router {
         let substitutes =
             substitutes - find_distant(substitutes | (view.self_suspects & responsive_parties));
         self.view.distant_peers = find_distant(healthy_parties);
-        if substitutes.len() >= quorum_size {
+        let has_substitutes = substitutes.len() >= quorum_size;
+        if has_substitutes {
             self.substituted_at = now;
         }
         // A slow link cannot stand in for a party that is frozen for a moment, and no member leaves a committee.
-        let grace_period = BRIEF_ABSENCE_DURATION * u32::from(self.is_link_slow);
-        self.view.standbys = match now - self.substituted_at > grace_period {
-            true => PartySet::default(),
-            false => self.view.self_suspects,
+        let is_brief = self.is_link_slow && now - self.substituted_at < BRIEF_ABSENCE_DURATION;
+        self.view.standbys = match has_substitutes || is_brief {
+            true => self.view.self_suspects,
+            false => PartySet::default(),
         };
         let is_unsynced = |&peer: &PartyId| {
             (self.get_report(now, peer)).is_some_and(|report| report.roster_version.is_none())
