@@ -171,7 +171,7 @@ impl EventLoop {
         self.host.handle_tick(now);
         for party in self.host.iter_parties() {
             let endpoint = &self.layout.epochs[&party.get_roster().get_epoch()].endpoint;
-            endpoint.set_inbound_limit(party.get_inbound_limit());
+            endpoint.set_rate_limit(party.get_rate_limit());
             endpoint.set_link_reserved(party.is_link_reserved(now), |peers| {
                 party.has_unreserved_quorum(now, peers)
             });

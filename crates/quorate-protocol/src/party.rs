@@ -371,8 +371,8 @@ impl Party {
     }
 
     /// Returns the bytes per second of bulk data that all peers together may send, if the link is slow.
-    pub fn get_inbound_limit(&self) -> Option<u64> {
-        (self.components.service.get_uploads().link).get_inbound_limit()
+    pub fn get_rate_limit(&self) -> Option<u64> {
+        (self.components.service.get_uploads().link).get_rate_limit()
     }
 
     /// Returns whether the job `id` is archived, so that this party no longer holds inputs for it.
@@ -390,9 +390,10 @@ impl Party {
     }
 
     /// Returns whether the responsive, near parties are a quorum without `reserving_peers`, and without this
-    /// party if its link is reserved. Otherwise jobs need the reserved links.
+    /// party if its link is reserved or limited. Otherwise jobs need the reserved links.
     pub fn has_unreserved_quorum(&self, now: Timestamp, reserving_peers: PartySet) -> bool {
-        let own_party = PartySet::from_iter(self.is_link_reserved(now).then_some(self.party));
+        let is_restrained = self.is_link_reserved(now) || self.get_rate_limit().is_some();
+        let own_party = PartySet::from_iter(is_restrained.then_some(self.party));
         (self.router).has_near_quorum_without(now, reserving_peers | own_party)
     }
 

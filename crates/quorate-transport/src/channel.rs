@@ -65,7 +65,7 @@ struct ChannelState {
     /// Whether the writer has taken frames that it has not flushed.
     is_writing: bool,
     has_overflowed: bool,
-    /// What the remote end's rate limit still allows.
+    /// What the rate limits still allow.
     credit_bytes: f64,
     round_trip_times: [Option<Duration>; 3],
 }
@@ -85,6 +85,7 @@ pub(crate) struct Channel {
     /// The rate limits in KiB per second that this end announces, and that it has got. They are 0 without one.
     local_limit_kib: AtomicU16,
     remote_limit_kib: AtomicU16,
+    has_uplink_limit: AtomicBool,
 }
 
 impl Channel {
@@ -119,7 +120,7 @@ impl Channel {
     /// Limits the rate of all but what a client waits for. [`Self::add_credit`] then has to be called on every tick.
     pub(crate) fn set_remote_limit(&self, limit_kib: u16) {
         if self.remote_limit_kib.swap(limit_kib, Ordering::Relaxed) != limit_kib {
-            self.add_credit(Duration::ZERO);
+            self.wake_writer();
         }
     }
 
@@ -127,13 +128,25 @@ impl Channel {
         self.remote_limit_kib.load(Ordering::Relaxed) > 0
     }
 
-    /// Adds what the remote end's rate limit allows in `duration`.
-    pub(crate) fn add_credit(&self, duration: Duration) {
-        let rate = 1024.0 * f64::from(self.remote_limit_kib.load(Ordering::Relaxed));
-        let state = &mut *self.state.lock();
-        state.credit_bytes = (state.credit_bytes + rate * duration.as_secs_f64())
-            .min(rate * MAX_CREDIT_DURATION.as_secs_f64());
-        if let Some(writer) = &state.writer {
+    /// Adds what the remote end's limit, and this channel's `uplink_rate` in bytes per second, allow in `duration`.
+    /// The latter spares uploads.
+    pub(crate) fn add_credit(&self, duration: Duration, uplink_rate: Option<u64>) {
+        self.set_flag(&self.has_uplink_limit, uplink_rate.is_some());
+        let remote_rate = 1024 * u64::from(self.remote_limit_kib.load(Ordering::Relaxed));
+        let rates = uplink_rate
+            .into_iter()
+            .chain((remote_rate > 0).then_some(remote_rate));
+        if let Some(rate) = rates.min().map(|rate| rate as f64) {
+            let mut state = self.state.lock();
+            state.credit_bytes = (state.credit_bytes + rate * duration.as_secs_f64())
+                .min(rate * MAX_CREDIT_DURATION.as_secs_f64());
+            drop(state);
+            self.wake_writer();
+        }
+    }
+
+    fn wake_writer(&self) {
+        if let Some(writer) = &self.state.lock().writer {
             writer.0.notify_one();
         }
     }
@@ -147,9 +160,7 @@ impl Channel {
             return;
         }
         self.reservation_changed.notify_waiters();
-        if let Some(writer) = &self.state.lock().writer {
-            writer.0.notify_one();
-        }
+        self.wake_writer();
     }
 
     /// Returns whether the remote end's reservation holds messages back.
@@ -240,15 +251,17 @@ impl Channel {
             return false;
         }
         let is_ignoring = self.ignores_reservations.load(Ordering::Relaxed);
-        let is_limited = self.has_remote_limit() && !is_ignoring;
+        let is_limited = (self.has_remote_limit() || self.has_uplink_limit.load(Ordering::Relaxed))
+            && !is_ignoring;
         let credit_bytes = state.credit_bytes;
         let has_credit = !is_limited || credit_bytes > 0.0;
         if let Some(queue) = &mut state.queue {
-            queue.priority_limit = match self.is_reserved_remotely() || !has_credit {
-                _ if is_ignoring => None,
-                true => Some(RANGE_PRIORITY - 1),
-                false => self.is_reserved_locally().then_some(RANGE_PRIORITY),
-            };
+            queue.priority_limit =
+                match self.is_reserved_remotely() || (!has_credit && self.has_remote_limit()) {
+                    _ if is_ignoring => None,
+                    true => Some(RANGE_PRIORITY - 1),
+                    false => (self.is_reserved_locally() || !has_credit).then_some(RANGE_PRIORITY),
+                };
             let limit_bytes = match is_limited && has_credit {
                 true => limit_bytes.min(credit_bytes as usize + MIN_CREDIT_BYTES),
                 false => limit_bytes,

@@ -52,10 +52,15 @@ pub(super) async fn run_round(host: &Host<'_>, round: u64) -> anyhow::Result<Mea
         }
     }
     let trace = cluster.read_trace(ids.iter().map(String::as_str)).await?;
+    let mut waits = measurement.job_seconds.clone();
+    waits.sort_by(f64::total_cmp);
+    let get_wait = |index: usize| waits.get(index).copied().unwrap_or(f64::NAN);
     eprintln!(
-        "round {}: the longest wait was {:.2} s\n{trace}",
+        "round {}: the longest wait was {:.2} s, the median {:.2} s and the shortest {:.2} s\n{trace}",
         round + 1,
-        measurement.get_longest_seconds(WAIT)
+        get_wait(waits.len().saturating_sub(1)),
+        get_wait(waits.len() / 2),
+        get_wait(0),
     );
     Ok(measurement)
 }

@@ -218,16 +218,19 @@ impl PartyEndpoint {
         }
     }
 
-    /// Asks the peers to send at most `bytes_per_second` of bulk data together, besides what clients wait for. Call it on
-    /// every tick, which also paces what this party sends under the limits of others.
-    pub fn set_inbound_limit(&self, bytes_per_second: Option<u64>) {
+    /// Asks the peers to send at most `bytes_per_second` of bulk data together, besides what clients wait for, and sends
+    /// no more than that besides uploads. Call it on every tick, which also paces the data for peers with such limits.
+    pub fn set_rate_limit(&self, bytes_per_second: Option<u64>) {
         let (now, peers) = (Instant::now(), &self.shared.peers);
         let duration = now - std::mem::replace(&mut *self.shared.credited_at.lock(), now);
         let channels = peers.iter().map(|peer| peer.get_channel(Lane::Bulk));
-        (channels
-            .clone()
-            .filter(|channel| channel.has_remote_limit()))
-        .for_each(|channel| channel.add_credit(duration));
+        let uplink_rate = bytes_per_second.map(|rate| {
+            let backlogged = channels
+                .clone()
+                .filter(|channel| channel.get_queued_bytes() > 0);
+            rate / backlogged.count().max(1) as u64
+        });
+        (channels.clone()).for_each(|channel| channel.add_credit(duration, uplink_rate));
         let sizes = channels.map(|channel| channel.received_bytes.load(Ordering::Relaxed));
         let mut limit = self.shared.inbound_limit.lock();
         let rates = limit.divide_rate(now, bytes_per_second.unwrap_or(0), sizes);
@@ -255,8 +258,10 @@ impl PartyEndpoint {
             .iter()
             .filter(is_reserving)
             .collect();
+        let has_limit = |peer: &Peer| peer.get_channel(Lane::Control).get_local_limit() > 0;
         let is_ignoring =
-            (is_reserved || !reserving_peers.is_empty()) && !is_dispensable(reserving_peers);
+            (is_reserved || peers.iter().any(has_limit) || !reserving_peers.is_empty())
+                && !is_dispensable(reserving_peers);
         for peer in peers {
             peer.get_channel(Lane::Bulk)
                 .set_ignores_reservations(is_ignoring);

@@ -170,23 +170,23 @@ async fn a_rate_limit_holds_bulk_data_until_it_has_credit_or_the_quorum_needs_th
         priority: 0,
         tag: None,
     };
-    slow.endpoint.set_inbound_limit(Some(3 << 10));
+    slow.endpoint.set_rate_limit(Some(3 << 10));
     slow.send_message(1, "vote", Delivery::Control);
     assert_eq!(peer.receive_message().await.1, "vote");
     peer.send_message(0, "share", build_bulk_delivery(0));
     peer.send_message(0, "list", list);
     assert_eq!(slow.receive_message().await.1, "list");
-    peer.endpoint.set_inbound_limit(None);
+    peer.endpoint.set_rate_limit(None);
     assert_eq!(slow.receive_message().await.1, "share");
 
     // This takes a minute under the limit.
-    let piece = "x".repeat(60 << 10).leak();
-    peer.send_message(0, piece, build_bulk_delivery(0));
-    peer.endpoint.set_inbound_limit(None);
+    let piece = "x".repeat(60 << 10);
+    peer.send_message(0, piece.clone(), build_bulk_delivery(0));
+    peer.endpoint.set_rate_limit(None);
     peer.send_message(0, "list", list);
     assert_eq!(slow.receive_message().await.1, "list");
     (peer.endpoint).set_link_reserved(false, |peers| peers.is_empty());
-    assert_eq!(slow.receive_message().await.1, *piece);
+    assert_eq!(slow.receive_message().await.1, piece);
 }
 
 #[tokio::test]

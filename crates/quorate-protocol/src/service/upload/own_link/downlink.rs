@@ -9,8 +9,8 @@ use quorate_api::transfer::timeouts::{RELAY_QUEUE_DELAY, REPORT_INTERVAL};
 use quorate_api::transfer::{MIN_RATE, SLOW_RATE};
 use quorate_types::time::{TICK_INTERVAL, Timestamp};
 
-use super::reservation::MAX_DURATION;
-
+/// An idle link shows nothing, and would be flooded again at the next hour's jobs. Their traffic ends this early on a fast link.
+const SLOW_LINK_LIFETIME: Duration = Duration::from_secs(2 * 3600);
 /// This many intervals with a queue at a low rate show a slow link.
 const MIN_QUEUED_COUNT: u32 = 3;
 /// The factors of the limit: at a queue, per interval near the capacity, and per interval beyond it.
@@ -97,11 +97,11 @@ impl Downlink {
             && (MIN_RATE / 2.0..SLOW_RATE).contains(&mean_rate)
             && (count + 1 >= MIN_QUEUED_COUNT || self.limit.is_some())
         {
-            (self.slow_until, self.capacity) = (now + MAX_DURATION, mean_rate);
+            (self.slow_until, self.capacity) = (now + SLOW_LINK_LIFETIME, mean_rate);
             let limit = BACKOFF_FACTOR * self.limit.unwrap_or(mean_rate);
             self.limit = Some(limit.clamp(mean_rate / 2.0, BACKOFF_FACTOR * mean_rate));
         } else if let Some(limit) = &mut self.limit {
-            if rate > 2.0 * SLOW_RATE && mean_rate > SLOW_RATE {
+            if mean_rate > SLOW_RATE && *limit > 2.0 * SLOW_RATE {
                 self.slow_until = Timestamp::default();
             }
             *limit *= match *limit < 1.25 * self.capacity {
@@ -121,7 +121,7 @@ impl Downlink {
 mod tests {
     use super::*;
 
-    /// A party to which its peers always have data to send, behind a first-in, first-out queue of 150 ms.
+    /// A party to which its peers have data to send, behind a first-in, first-out queue of 150 ms.
     #[derive(Default)]
     struct Model {
         downlink: Downlink,
@@ -129,13 +129,14 @@ mod tests {
         received_bytes: f64,
         queued_bytes: f64,
         dropped_bytes: f64,
+        is_idle: bool,
     }
 
     impl Model {
         fn run_for(&mut self, mbit: f64, duration_seconds: u32) {
             let (rate, seconds) = (mbit * MIN_RATE, TICK_INTERVAL.as_secs_f64());
             for _ in 0..50 * duration_seconds {
-                let limit = self.downlink.get_rate_limit();
+                let limit = (self.is_idle.then_some(0)).or(self.downlink.get_rate_limit());
                 self.queued_bytes += limit.map_or(2.0 * rate, |limit| limit as f64) * seconds;
                 let size_bytes = self.queued_bytes.min(rate * seconds);
                 self.received_bytes += size_bytes;
@@ -165,6 +166,10 @@ mod tests {
             model.run_for(mbit, 60);
             assert!(model.is_slow() && model.dropped_bytes == 0.0, "{mbit}");
             assert!(model.received_bytes - received_bytes > 0.75 * 60.0 * mbit * MIN_RATE);
+            model.is_idle = true;
+            model.run_for(mbit, 3600);
+            assert!(model.is_slow(), "{mbit}");
+            model.is_idle = false;
             model.run_for(1000.0, 12);
             assert!(!model.is_slow() && model.downlink.get_rate_limit().is_none());
         }

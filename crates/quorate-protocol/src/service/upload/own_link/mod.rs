@@ -39,7 +39,7 @@ impl OwnLink {
     }
 
     /// Returns the bytes per second of bulk data that all peers together may send, if the link is slow.
-    pub(crate) fn get_inbound_limit(&self) -> Option<u64> {
+    pub(crate) fn get_rate_limit(&self) -> Option<u64> {
         self.downlink.get_rate_limit()
     }
 

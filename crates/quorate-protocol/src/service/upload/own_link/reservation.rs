@@ -9,8 +9,7 @@ pub(super) const MIN_DURATION: Duration = Duration::from_secs(1);
 /// A longer need shows a slow link, on which one job's traffic would delay the next submission.
 const MAX_FAST_LINK_NEED: Duration = Duration::from_millis(700);
 const SLOW_LINK_FACTOR: u32 = 10;
-/// How long the evidence of a slow link counts.
-pub(super) const MAX_DURATION: Duration = Duration::from_secs(20);
+const MAX_DURATION: Duration = Duration::from_secs(20);
 
 #[derive(Default)]
 pub(super) struct LinkReservation {
