@@ -135,13 +135,15 @@ impl CleartextEvaluator {
         };
         let mut machine = Machine::new(&Arc::clone(&stage).into(), &backend)
             .map_err(|error| CleartextError::Stage(stage_index, error))?;
+        let mut backends = vec![backend.clone(); machine.get_subgraph_count()];
         for _ in 0..stage.get_round_count() {
-            let opened = machine.compute_shares(&mut backend);
+            let opened = machine.compute_shares(&mut backends);
             machine.apply_opened(opened.into());
         }
-        machine.run_deferred_work(&mut backend);
+        machine.run_deferred_work(&mut backends);
         let is_nonzero = |hash: &LinearHash| hash.compute_hash().iter().any(|&byte| byte != 0);
-        if let Some((&subject, _)) = backend.residuals.iter().find(|(_, hash)| is_nonzero(hash)) {
+        let mut residuals = backends.into_iter().flat_map(|backend| backend.residuals);
+        if let Some((subject, _)) = residuals.find(|(_, hash)| is_nonzero(hash)) {
             return Err(CleartextError::Check(stage_index, subject));
         }
 
@@ -218,6 +220,7 @@ impl SecretSource for &CleartextEvaluator {
     }
 }
 
+#[derive(Clone)]
 struct CleartextBackend<'a> {
     evaluator: &'a CleartextEvaluator,
     stage: &'a Stage,

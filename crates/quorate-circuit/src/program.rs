@@ -418,10 +418,9 @@ impl Program {
         if let Self::Custom(program) = self {
             return program.needs_dealers(context, revealed);
         }
-        if let Some(shape) =
-            (self.get_report()).and_then(|report| report.find_chunk_shape(context.is_dealt))
-        {
-            return revealed.len() < shape.count_stages();
+        if let Some(report) = self.get_filter_first_report() {
+            return FilteredReport::new(report, context)
+                .is_ok_and(|report| revealed.len() < report.count_dealer_stages());
         }
         if let Some(dimensions) = self.find_filter_dimensions() {
             return FilterFirst::new(dimensions, context)
@@ -435,8 +434,7 @@ impl Program {
     /// Returns whether the program can run as [`Phase::Preparation`] and [`Phase::Remainder`] with PRSS.
     pub fn has_phases(&self) -> bool {
         self.get_filtered_plan().is_some()
-            || (self.get_filter_first_report())
-                .is_some_and(|report| !report.is_chunked() && !report.has_wide_keys())
+            || (self.get_filter_first_report()).is_some_and(|report| !report.has_wide_keys())
     }
 
     /// Returns the length of the conversion mask, if a [`PackedMask`] can replace the dealers' bundles.
@@ -508,6 +506,11 @@ impl Program {
 
     /// Returns about the size of the result of the preparation, if every plan of the program has one.
     pub fn estimate_preparation_bytes(&self, cluster: SharingParameters) -> Option<usize> {
+        if let Some(report) = self.get_filter_first_report()
+            && let Some(shape) = report.find_chunk_shape(cluster.is_dealt)
+        {
+            return shape.estimate_preparation_bytes();
+        }
         (self
             .find_filter_dimensions()
             .filter(|dimensions| !cluster.is_dealt && !dimensions.has_wide_keys)?)

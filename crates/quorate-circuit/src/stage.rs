@@ -255,11 +255,12 @@ pub enum PublicFunction {
 
 /// A vector that the PRSS key of one subset determines.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub enum RandomVector {
-    /// Uniform integers of [`PRIME_BIT_COUNT`] bits, in the prime field.
-    Integers,
-    /// The bit with this index of each of those integers, in the binary field.
-    BitPlane(u8),
+pub struct RandomVector {
+    /// The vectors of different scopes are independent.
+    pub scope: u32,
+    /// The index of the bit that is taken of each integer, in the binary field. Without it, the vector has
+    /// uniform integers of [`PRIME_BIT_COUNT`] bits, in the prime field.
+    pub bit: Option<u8>,
 }
 
 /// One part of one bundle.

@@ -15,7 +15,6 @@ use quorate_component::spool::{SpoolEvent, SpoolKey, SpoolOperation};
 use quorate_types::ids::{Digest, JobDigest, PlanDigest, append_encoding, encode_value};
 use quorate_types::time::Timestamp;
 use serde::Serialize;
-use serde::de::DeserializeOwned;
 
 /// The slot of a job's preparation. A segment has the index of its stage.
 pub(crate) const PREPARATION_SLOT: u32 = u32::MAX;
@@ -68,11 +67,6 @@ impl SpoolFile {
         let is_authentic = self.keys.decrypt_in_place(&mut data)
             && data[STORAGE_HEADER.len()..].starts_with(&header[STORAGE_HEADER.len()..]);
         is_authentic.then(|| Bytes::from_owner(data).slice(header.len()..))
-    }
-
-    /// Like [`Self::decrypt_value`], and decodes the value.
-    pub(crate) fn decode_value<T: DeserializeOwned>(self) -> Option<T> {
-        postcard::from_bytes(&self.decrypt_value()?).ok()
     }
 }
 
@@ -378,7 +372,7 @@ pub(crate) mod tests {
         assert!(!data.windows(6).any(|window| window == b"secret"));
         let decode = |party, key, data| {
             let file = create_spool(party, 0).handle_event(NOW, SpoolEvent::Read(key, data));
-            file.unwrap().decode_value::<String>()
+            postcard::from_bytes::<String>(&file.unwrap().decrypt_value()?).ok()
         };
         assert_eq!(decode(0, key, data.clone()).as_deref(), Some("secret"));
         for other_key in [get_key(2, 1), get_key(1, 2), SpoolKey { slot: 1, ..key }] {

@@ -86,10 +86,7 @@ fn main() -> Result<(), ParseIntError> {
         let mut job = ReportJob::new(party_count, counterparty_count, seed as u64);
         if get_argument(4, 1)? == 1 {
             let timer = Timer::default();
-            timer.print_stages(
-                &format!("preparation {seed}"),
-                &[job.run_preparation(&timer)],
-            );
+            timer.print_stages(&format!("preparation {seed}"), &job.run_preparation(&timer));
         }
         let timer = Timer::default();
         timer.print_stages(&format!("job {seed}"), &job.run_job(&timer));

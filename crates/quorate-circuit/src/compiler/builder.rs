@@ -13,7 +13,7 @@ use crate::stage::{
     Release, Stage, Term, Translation, VariableId,
 };
 
-/// The numbers of the variables of one scope have this many bits.
+/// The numbers of the variables and of the prepared masks of one scope have this many bits.
 const SCOPE_BIT_COUNT: u32 = 23;
 
 /// Records vector operations and compiles them.
@@ -28,8 +28,8 @@ pub struct Builder {
     reveals: Vec<NodeId>,
     zero_assertions: Vec<NodeId>,
     retained: Vec<VariableId>,
-    /// What is added to the number of each variable.
-    variable_offset: u32,
+    /// See [`Self::set_scope`].
+    scope: u32,
 }
 
 impl Builder {
@@ -46,7 +46,7 @@ impl Builder {
             reveals: Vec::new(),
             zero_assertions: Vec::new(),
             retained: Vec::new(),
-            variable_offset: 0,
+            scope: 0,
         }
     }
 
@@ -100,15 +100,22 @@ impl Builder {
         self.push_leaf(Operation::Input { source, offset }, length, false, true)
     }
 
-    /// Makes later calls name the variables of `scope`, so that a gadget can run several times in one stage.
-    /// The initial scope is 0.
-    pub(crate) fn set_variable_scope(&mut self, scope: usize) {
+    /// Makes later calls name the variables, the prepared masks and the subsets' randomness of `scope`, so that a
+    /// gadget can run several times in one program. The initial scope is 0.
+    pub(crate) fn set_scope(&mut self, scope: usize) {
         assert!(scope < 1 << (u32::BITS - SCOPE_BIT_COUNT));
-        self.variable_offset = (scope as u32) << SCOPE_BIT_COUNT;
+        self.scope = scope as u32;
+        // A shared constant would prevent the machine from evaluating the scopes on different threads.
+        self.constants.clear();
+    }
+
+    fn resolve_index(&self, index: u32) -> u32 {
+        assert!(self.scope == 0 || index < 1 << SCOPE_BIT_COUNT);
+        index + (self.scope << SCOPE_BIT_COUNT)
     }
 
     fn resolve_variable(&self, variable: VariableId) -> VariableId {
-        VariableId(variable.0 + self.variable_offset)
+        VariableId(self.resolve_index(variable.0))
     }
 
     /// Returns a variable of the previous checkpoint that holds arbitrary field elements.
@@ -177,13 +184,15 @@ impl Builder {
         self.sum_terms(length, [Term::Product(inverse_root, shifted_mask), half])
     }
 
-    /// Returns randomness that only `subset` does not know.
+    /// Returns the [`RandomVector`] with `bit` that only `subset` does not know.
     pub fn read_subset_randomness(
         &mut self,
         subset: Subset,
-        vector: RandomVector,
+        bit: Option<u8>,
         length: usize,
     ) -> NodeId {
+        let scope = self.scope;
+        let vector = RandomVector { scope, bit };
         self.push_leaf(
             Operation::SubsetRandomness(subset, vector),
             length,
@@ -194,6 +203,7 @@ impl Builder {
 
     /// Returns the prepared mask with `index`: uniform bytes, or uniform bits if `is_bits`.
     pub fn read_prepared_mask(&mut self, index: u32, length: usize, is_bits: bool) -> NodeId {
+        let index = self.resolve_index(index);
         self.push_leaf(
             Operation::PreparedMask { index, is_bits },
             length,
@@ -263,6 +273,7 @@ impl Builder {
         subset: Subset,
         shape: PermutationShape,
     ) -> NodeId {
+        assert_eq!(self.scope, 0, "all scopes would share the permutation");
         let operation = Operation::Permutation(subset);
         let permutation = self.push_leaf(operation, shape.get_share_length(), false, false);
         self.sum_terms(

@@ -169,37 +169,39 @@ impl ScheduledStage {
         let Ok(schedule) = self.get_schedule(bit_shares) else {
             return Vec::new();
         };
-        let peaks = schedule.compute_remaining_peaks_bytes();
-        let last_reads = schedule.find_last_reads();
-        let fixed_bytes = BOOKKEEPING_BYTES * (schedule.graph.values.len() + schedule.passes.len())
-            + self.get_large_tile_bytes()
-            + self.count_list_bytes()
-            + SCRATCH_BYTES;
-        let (mut opened_bytes, mut start, mut estimates) = (0, 0, Vec::new());
-        for (round, ends) in schedule.rounds.iter().enumerate() {
+        let (graph, subgraphs) = (&schedule.graph, &schedule.subgraphs);
+        let fixed_bytes = BOOKKEEPING_BYTES * (graph.values.len() + schedule.passes.len())
+            + subgraphs.len() * (self.get_large_tile_bytes() + SCRATCH_BYTES)
+            + self.count_list_bytes();
+        // For the start of each round: the peak of the stored values, and the inputs that remain to be read.
+        let mut remainders = vec![(0, BTreeSet::new()); self.get_round_count() + 1];
+        for subgraph in subgraphs {
+            let peaks = subgraph.compute_remaining_peaks_bytes(graph);
+            let (last_reads, mut start) = (subgraph.find_last_reads(graph), 0);
+            for ((peak_bytes, inputs), ends) in remainders.iter_mut().zip(&subgraph.rounds) {
+                *peak_bytes += peaks[start];
+                let reads = last_reads
+                    .iter()
+                    .filter(|&(_, &position)| position >= start);
+                inputs.extend(reads.map(|(&id, _)| id));
+                start = ends.sent.min(peaks.len() - 1);
+            }
+        }
+        let (mut opened_bytes, mut estimates) = (0, Vec::new());
+        for (round, (peak_bytes, inputs)) in remainders.into_iter().enumerate() {
             let size_bytes = self.get_round_size_bytes(round);
             opened_bytes += bit_shares.get_result_expansion() * size_bytes;
             let kept_bytes = self.count_kept_bytes(round, bit_shares);
-            let input_bytes = (input_sizes_bytes.iter())
-                .filter(|(id, _)| {
-                    last_reads
-                        .get(id)
-                        .is_some_and(|&position| position >= start)
-                })
-                .fold(0, |sum: usize, (_, &size_bytes)| {
-                    sum.saturating_add(size_bytes)
-                });
+            let input_bytes = (inputs.iter().filter_map(|id| input_sizes_bytes.get(id)))
+                .fold(0, |sum: usize, &size_bytes| sum.saturating_add(size_bytes));
             // Until a variable is read, its mask can be in the cache.
             let cached_bytes = match round {
                 0 => self.count_variable_bytes(bit_shares, |_| true),
                 _ => 0,
             };
-            let evaluation_bytes = fixed_bytes
-                + cached_bytes.max(kept_bytes + peaks[start])
-                + opened_bytes
-                + size_bytes;
+            let evaluation_bytes =
+                fixed_bytes + cached_bytes.max(kept_bytes + peak_bytes) + opened_bytes + size_bytes;
             estimates.push(input_bytes.saturating_add(evaluation_bytes));
-            start = ends.sent.min(peaks.len() - 1);
         }
         estimates
     }

@@ -1,4 +1,4 @@
-//! Runs the instructions of a schedule.
+//! Runs the instructions of one subgraph of a schedule.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -11,7 +11,7 @@ use super::factors::absorb_tile;
 use super::graph::Kind;
 use super::pass::{Pass, Role};
 use super::reader::Reader;
-use super::schedule::{Instruction, Schedule};
+use super::schedule::{Instruction, Schedule, Subgraph};
 use super::stream::Stream;
 use super::{Backend, CheckTerm, Secret, SecretSource, Subject};
 use crate::stage::{Encoding, NodeId, OpeningId, PRIME_BIT_COUNT, Stage};
@@ -21,10 +21,11 @@ const SECRET_TILE_LENGTH: usize = 64 << 10;
 
 pub(super) struct Executor {
     pub schedule: Arc<Schedule>,
+    subgraph_index: usize,
     /// The result of each opened round.
     pub opened: Vec<Bytes>,
-    /// The outgoing shares of the rounds that are begun and not yet opened.
-    pub shares: BTreeMap<usize, Vec<u8>>,
+    /// The outgoing shares of the openings that are begun and not yet opened.
+    pub shares: BTreeMap<OpeningId, Vec<u8>>,
     /// Index of the next instruction.
     pub position: usize,
     remaining_peaks_bytes: Vec<usize>,
@@ -35,12 +36,14 @@ pub(super) struct Executor {
 }
 
 impl Executor {
-    pub fn new(schedule: Arc<Schedule>) -> Self {
+    pub fn new(schedule: Arc<Schedule>, subgraph_index: usize) -> Self {
+        let subgraph = &schedule.subgraphs[subgraph_index];
         Self {
+            subgraph_index,
             opened: Vec::new(),
             shares: BTreeMap::new(),
             position: 0,
-            remaining_peaks_bytes: schedule.compute_remaining_peaks_bytes(),
+            remaining_peaks_bytes: subgraph.compute_remaining_peaks_bytes(&schedule.graph),
             stored: vec![None; schedule.graph.values.len()],
             streams: BTreeMap::new(),
             pool: BufferPool::default(),
@@ -49,11 +52,16 @@ impl Executor {
         }
     }
 
+    pub fn get_subgraph(&self) -> &Subgraph {
+        &self.schedule.subgraphs[self.subgraph_index]
+    }
+
     /// Runs the instructions of `stage` before index `end`, without the shares of opened rounds.
     pub fn run_stage(&mut self, stage: &Stage, end: usize, backend: &mut impl Backend) {
         while self.position < end {
-            let instruction = self.schedule.instructions[self.position];
+            let instruction = self.get_subgraph().instructions[self.position];
             match instruction {
+                Instruction::BeginRound => backend.begin_round(),
                 Instruction::Begin(id) => self.begin_opening(stage, id, backend),
                 Instruction::Store(id) if self.try_open_stream(id, backend) => {}
                 Instruction::Evaluate { pass, is_sent } => {
@@ -69,7 +77,7 @@ impl Executor {
 
     /// Runs all instructions of a release and returns the value `result`.
     pub fn run_release(mut self, result: NodeId, source: &mut impl SecretSource) -> Vec<u8> {
-        while let Some(&instruction) = self.schedule.instructions.get(self.position) {
+        while let Some(&instruction) = self.get_subgraph().instructions.get(self.position) {
             self.run_local(instruction, source);
             self.position += 1;
         }
@@ -116,7 +124,7 @@ impl Executor {
                     self.pool.return_buffer(buffer, limit_bytes);
                 }
             }
-            Instruction::Begin(_) | Instruction::Evaluate { .. } => {}
+            Instruction::BeginRound | Instruction::Begin(_) | Instruction::Evaluate { .. } => {}
         }
     }
 
@@ -179,13 +187,11 @@ impl Executor {
     }
 
     fn begin_opening(&mut self, stage: &Stage, id: OpeningId, backend: &mut impl Backend) {
-        let round = stage.openings[id.0 as usize].round;
-        if round >= self.opened.len() {
-            let shares = self.shares.entry(round).or_insert_with(|| {
-                backend.begin_round();
-                vec![0; stage.get_round_size_bytes(round)]
-            });
-            backend.add_zero_sharing(id, &mut shares[self.schedule.graph.get_wire_range(id)]);
+        let opening = &stage.openings[id.0 as usize];
+        if opening.round >= self.opened.len() {
+            let mut shares = vec![0; opening.get_size_bytes(stage.field)];
+            backend.add_zero_sharing(id, &mut shares);
+            self.shares.insert(id, shares);
         }
     }
 
@@ -194,8 +200,8 @@ impl Executor {
         let wire = match self.schedule.passes[pass].subject {
             Subject::Opening(id) if is_sent => {
                 let opening = &stage.openings[id.0 as usize];
-                shares.get_mut(&opening.round).map(|shares| Wire {
-                    shares: &mut shares[self.schedule.graph.get_wire_range(id)],
+                shares.get_mut(&id).map(|shares| Wire {
+                    shares,
                     is_packed: opening.encoding == Encoding::Bits,
                 })
             }

@@ -4,6 +4,7 @@
 //! others are recomputed tile by tile inside their readers. A static schedule orders the work so
 //! that the only step between one round's result and the next round's shares is the evaluation of
 //! the terms that depend on that result, with their check. A [`Backend`] supplies the secrets and takes the check.
+//! The independent `subgraphs` of a large stage run in parallel.
 
 mod axis_sums;
 mod buffer;
@@ -26,6 +27,7 @@ mod schedule;
 mod scheduled_stage;
 mod secret;
 mod stream;
+mod subgraphs;
 mod translation;
 mod validation;
 
@@ -33,11 +35,12 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use rayon::prelude::*;
 
 pub use buffer::Buffer;
 pub use compaction::BitShares;
 use executor::Executor;
-use schedule::Schedule;
+use schedule::{RoundEnds, Schedule};
 pub use scheduled_stage::ScheduledStage;
 use secret::validate_secrets;
 pub use secret::{BitInput, Secret, SecretSource, WireVector};
@@ -68,7 +71,9 @@ pub enum CheckTerm {
 }
 
 /// What differs between a cleartext evaluation of a stage and an evaluation on shares.
-pub trait Backend: SecretSource {
+///
+/// Each subgraph of a stage has its own backend, and the check is the sum of theirs.
+pub trait Backend: SecretSource + Send {
     /// Returns where the binary inputs and the masks of bits lie.
     fn get_bit_shares(&self) -> BitShares;
 
@@ -93,7 +98,8 @@ pub trait Backend: SecretSource {
 /// The evaluation of one stage. Each method first does the work that earlier calls left out.
 pub struct Machine {
     stage: Arc<Stage>,
-    executor: Executor,
+    /// One per subgraph.
+    executors: Vec<Executor>,
     is_current_round_sent: bool,
     result_expansion: usize,
 }
@@ -111,51 +117,76 @@ impl Machine {
             return Err(StageError::Output(Defect::MissingVariable(id.0)));
         }
         Ok(Self {
-            executor: Executor::new(schedule),
+            executors: (0..schedule.subgraphs.len())
+                .map(|index| Executor::new(schedule.clone(), index))
+                .collect(),
             stage: Arc::clone(stage),
             is_current_round_sent: false,
             result_expansion: source.get_bit_shares().get_result_expansion(),
         })
     }
 
+    /// Returns the number of backends that the evaluation needs.
+    pub fn get_subgraph_count(&self) -> usize {
+        self.executors.len()
+    }
+
     /// Returns the index of the current round, which is the number of opened rounds.
     pub fn get_round(&self) -> usize {
-        self.executor.opened.len()
+        self.executors[0].opened.len()
     }
 
     /// Returns the input parts that the remaining work reads.
     pub fn get_remaining_inputs(&self) -> BTreeSet<InputId> {
-        let last_reads = self.executor.schedule.find_last_reads().into_iter();
-        let remaining = last_reads.filter(|&(_, position)| position >= self.executor.position);
-        remaining.map(|(id, _)| id).collect()
+        let inputs = self.executors.iter().flat_map(|executor| {
+            let last_reads = (executor.get_subgraph()).find_last_reads(&executor.schedule.graph);
+            (last_reads.into_iter()).filter(|&(_, position)| position >= executor.position)
+        });
+        inputs.map(|(id, _)| id).collect()
     }
 
     /// Returns the wire form of the current round, or nothing after the last round.
-    pub fn compute_shares(&mut self, backend: &mut impl Backend) -> Vec<u8> {
+    pub fn compute_shares(&mut self, backends: &mut [impl Backend]) -> Vec<u8> {
         let round = self.get_round();
         if round == self.stage.get_round_count() {
             return Vec::new();
         }
-        let end = self.executor.schedule.rounds[round].sent;
-        self.executor.run_stage(&self.stage, end, backend);
+        self.run_subgraphs(backends, |rounds| Some(rounds[round].sent));
         self.is_current_round_sent = true;
-        self.executor
-            .shares
-            .get(&round)
-            .cloned()
-            .unwrap_or_default()
+        let shares = self.stage.get_round_openings(round).filter_map(|(id, _)| {
+            (self.executors.iter()).find_map(|executor| Some(&executor.shares.get(&id)?[..]))
+        });
+        Vec::from_iter(shares).concat()
     }
 
     /// Does everything that precedes the next call of [`Self::compute_shares`] and needs no
     /// further result. After the last round, it completes the check.
-    pub fn run_deferred_work(&mut self, backend: &mut impl Backend) {
+    pub fn run_deferred_work(&mut self, backends: &mut [impl Backend]) {
         let round = self.get_round() + usize::from(self.is_current_round_sent);
-        let schedule = &self.executor.schedule;
-        let end = match self.get_round() == self.stage.get_round_count() {
-            true => schedule.instructions.len(),
-            false => schedule.rounds[round].prepared,
+        let is_pending = self.get_round() < self.stage.get_round_count();
+        self.run_subgraphs(backends, |rounds| {
+            is_pending.then(|| rounds[round].prepared)
+        });
+    }
+
+    /// Runs each subgraph up to the instruction that `find_end` selects, or else to its end.
+    fn run_subgraphs<B: Backend>(
+        &mut self,
+        backends: &mut [B],
+        find_end: impl Fn(&[RoundEnds]) -> Option<usize> + Sync,
+    ) {
+        assert_eq!(backends.len(), self.executors.len(), "backend count");
+        let run_subgraph = |(executor, backend): (&mut Executor, &mut B)| {
+            let subgraph = executor.get_subgraph();
+            let end = find_end(&subgraph.rounds).unwrap_or(subgraph.instructions.len());
+            executor.run_stage(&self.stage, end, backend);
         };
-        self.executor.run_stage(&self.stage, end, backend);
+        match (&mut self.executors[..], backends) {
+            ([executor], [backend]) => run_subgraph((executor, backend)),
+            (executors, backends) => (executors.par_iter_mut().zip(backends))
+                .with_max_len(1)
+                .for_each(run_subgraph),
+        }
     }
 
     /// Records the result of the current round and advances to the next, without computing.
@@ -172,8 +203,10 @@ impl Machine {
             resized.resize(size_bytes, 0);
             opened = resized.into();
         }
-        self.executor.shares.remove(&round);
-        self.executor.opened.push(opened);
+        for executor in &mut self.executors {
+            (executor.shares).retain(|id, _| self.stage.openings[id.0 as usize].round > round);
+            executor.opened.push(opened.clone());
+        }
         self.is_current_round_sent = false;
     }
 
@@ -205,11 +238,9 @@ impl Machine {
     }
 
     fn get_opened(&self, opening: OpeningId) -> Option<&[u8]> {
-        let result = self
-            .executor
-            .opened
-            .get(self.stage.openings[opening.0 as usize].round)?;
-        Some(&result[self.executor.schedule.graph.get_wire_range(opening)])
+        let executor = &self.executors[0];
+        let result = (executor.opened).get(self.stage.openings[opening.0 as usize].round)?;
+        Some(&result[executor.schedule.graph.get_wire_range(opening)])
     }
 }
 
@@ -226,5 +257,5 @@ pub fn evaluate_view(
         .get(view)
         .ok_or(StageError::UndefinedView(view))?;
     let (schedule, result) = Schedule::from_release(release, *node);
-    Ok(Executor::new(schedule.into()).run_release(result, source))
+    Ok(Executor::new(schedule.into(), 0).run_release(result, source))
 }

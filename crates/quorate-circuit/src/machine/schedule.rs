@@ -7,6 +7,7 @@ use super::graph::{Graph, Kind};
 use super::pass::{Pass, Timing, build_passes};
 use super::placement::{Usage, place_values};
 use super::stream::mark_streamed_inputs;
+use super::subgraphs::assign_subgraphs;
 use super::{Secret, Subject};
 use crate::stage::{InputId, NodeId, OpeningId, Release, Stage};
 
@@ -16,6 +17,8 @@ pub(super) enum Instruction {
     /// Computes a value into a buffer.
     Store(NodeId),
     Free(NodeId),
+    /// Precedes all terms of a round's shares.
+    BeginRound,
     /// Starts the shares of an opening with its sharing of zero.
     Begin(OpeningId),
     /// Adds the pass with this index to the check, and if `is_sent` to the shares of its opening.
@@ -34,18 +37,24 @@ pub(super) struct RoundEnds {
     pub sent: usize,
 }
 
-/// A straight-line program that evaluates a stage or one view of a release.
+/// The straight-line programs that evaluate a stage, or the one for a view of a release.
 pub(super) struct Schedule {
     pub graph: Graph,
     pub passes: Vec<Pass>,
+    /// At least one.
+    pub subgraphs: Vec<Subgraph>,
+}
+
+/// The instructions of values that no other subgraph reads.
+pub(super) struct Subgraph {
     pub instructions: Vec<Instruction>,
     /// One entry per round, and one for the work after the last round.
     pub rounds: Vec<RoundEnds>,
 }
 
 impl Schedule {
-    /// Schedules `stage`, which must have been validated.
-    pub fn from_stage(stage: &Stage, bit_shares: BitShares) -> Self {
+    /// Schedules `stage`, which must have been validated. See [`assign_subgraphs`] for `min_subgraph_bytes`.
+    pub fn from_stage(stage: &Stage, bit_shares: BitShares, min_subgraph_bytes: usize) -> Self {
         let mut graph = Graph::new(
             stage.field,
             &stage.nodes,
@@ -58,14 +67,16 @@ impl Schedule {
             mark_compact_values(&mut graph, stage, &usages);
             mark_streamed_inputs(&mut graph, &passes, &usages);
         }
+        let indices = assign_subgraphs(&graph, &passes, &usages, min_subgraph_bytes);
         let mut scheduler = Scheduler::new(&graph, &passes, usages);
-        let rounds = scheduler.schedule_rounds(stage);
-        let instructions = scheduler.instructions;
+        let groups = scheduler.group_passes(stage, &indices);
+        let subgraphs = groups
+            .into_iter()
+            .map(|passes| scheduler.schedule_rounds(passes));
         Self {
+            subgraphs: subgraphs.collect(),
             graph,
             passes,
-            instructions,
-            rounds,
         }
     }
 
@@ -75,26 +86,30 @@ impl Schedule {
         let result = graph.resolve_node(view);
         let mut scheduler = Scheduler::new(&graph, &[], place_values(&graph, &[], Some(result)));
         scheduler.store_values(std::iter::once(result), 0);
-        let instructions = scheduler.instructions;
+        let subgraph = Subgraph {
+            instructions: scheduler.instructions,
+            rounds: Vec::new(),
+        };
         let schedule = Self {
             graph,
             passes: Vec::new(),
-            instructions,
-            rounds: Vec::new(),
+            subgraphs: vec![subgraph],
         };
         (schedule, result)
     }
+}
 
+impl Subgraph {
     /// Returns the index of the last instruction that needs each input part.
-    pub fn find_last_reads(&self) -> BTreeMap<InputId, usize> {
+    pub fn find_last_reads(&self, graph: &Graph) -> BTreeMap<InputId, usize> {
         let reads = self
             .instructions
             .iter()
             .zip(0..)
             .filter_map(|(&instruction, position)| {
                 let value = match instruction {
-                    Instruction::Store(id) | Instruction::Free(id) => self.graph.get_value(id),
-                    Instruction::Begin(_) | Instruction::Evaluate { .. } => return None,
+                    Instruction::Store(id) | Instruction::Free(id) => graph.get_value(id),
+                    _ => return None,
                 };
                 let is_read = matches!(instruction, Instruction::Store(_))
                     || value.streamed_matrix_length.is_some();
@@ -111,14 +126,14 @@ impl Schedule {
     }
 
     /// Returns, per instruction, the largest total size of the stored values from there on.
-    pub fn compute_remaining_peaks_bytes(&self) -> Vec<usize> {
+    pub fn compute_remaining_peaks_bytes(&self, graph: &Graph) -> Vec<usize> {
         let mut live_bytes = 0;
         let mut peaks = Vec::with_capacity(self.instructions.len());
         for instruction in &self.instructions {
             match *instruction {
-                Instruction::Store(value) => live_bytes += self.graph.get_size_bytes(value),
-                Instruction::Free(value) => live_bytes -= self.graph.get_size_bytes(value),
-                Instruction::Begin(_) | Instruction::Evaluate { .. } => {}
+                Instruction::Store(value) => live_bytes += graph.get_size_bytes(value),
+                Instruction::Free(value) => live_bytes -= graph.get_size_bytes(value),
+                _ => {}
             }
             peaks.push(live_bytes);
         }
@@ -132,6 +147,7 @@ impl Schedule {
 /// Indices of the passes that belong to one round.
 #[derive(Clone, Default)]
 struct RoundPasses {
+    openings: Vec<OpeningId>,
     early: Vec<usize>,
     critical: Vec<usize>,
     /// Run after the shares of the round are complete.
@@ -158,14 +174,12 @@ impl<'a> Scheduler<'a> {
         }
     }
 
-    fn schedule_rounds(&mut self, stage: &Stage) -> Vec<RoundEnds> {
-        let round_count = stage.get_round_count();
-        let mut rounds = Vec::with_capacity(round_count + 1);
-        for (round, passes) in self.group_passes(round_count).into_iter().enumerate() {
+    fn schedule_rounds(&mut self, groups: Vec<RoundPasses>) -> Subgraph {
+        let mut rounds = Vec::with_capacity(groups.len());
+        for (round, passes) in groups.into_iter().enumerate() {
             let previous_round = round.saturating_sub(1);
-            let openings = stage.get_round_openings(round);
-            self.instructions
-                .extend(openings.map(|(id, _)| Instruction::Begin(id)));
+            self.instructions.push(Instruction::BeginRound);
+            (self.instructions).extend(passes.openings.into_iter().map(Instruction::Begin));
             for &pass in &passes.early {
                 self.evaluate_pass(pass, previous_round, true);
             }
@@ -182,13 +196,16 @@ impl<'a> Scheduler<'a> {
                 self.evaluate_pass(pass, round, false);
             }
         }
-        rounds
+        Subgraph {
+            instructions: std::mem::take(&mut self.instructions),
+            rounds,
+        }
     }
 
-    /// Groups the passes by round, with one extra round for the checks of the last results.
+    /// Groups the passes by their `subgraphs` and by round, with one extra round for the checks of the last results.
     ///
     /// An assertion joins the round in which the openings have stored its operands anyway.
-    fn group_passes(&self, round_count: usize) -> Vec<RoundPasses> {
+    fn group_passes(&self, stage: &Stage, subgraphs: &[usize]) -> Vec<Vec<RoundPasses>> {
         let mut due_rounds = Vec::<usize>::with_capacity(self.usages.len());
         for (value, usage) in self.graph.values.iter().zip(&self.usages) {
             let operands = value.kind.iter_operands();
@@ -196,8 +213,17 @@ impl<'a> Scheduler<'a> {
             let due_round = operand_rounds.fold(value.ready_round, usize::max);
             due_rounds.push(usage.first_round.unwrap_or(due_round));
         }
-        let mut groups = vec![RoundPasses::default(); round_count + 1];
+        let rounds = vec![RoundPasses::default(); stage.get_round_count() + 1];
+        let mut all_groups = vec![rounds; subgraphs.iter().max().map_or(1, |index| index + 1)];
         for (index, pass) in self.passes.iter().enumerate() {
+            let groups = &mut all_groups[subgraphs[index]];
+            // The passes of an opening are consecutive.
+            if let Subject::Opening(id) = pass.subject {
+                let openings = &mut groups[stage.openings[id.0 as usize].round].openings;
+                if openings.last() != Some(&id) {
+                    openings.push(id);
+                }
+            }
             match pass.timing {
                 Timing::Early(round) => groups[round].early.push(index),
                 Timing::Critical(round) => groups[round].critical.push(index),
@@ -211,7 +237,7 @@ impl<'a> Scheduler<'a> {
                 }
             }
         }
-        groups
+        all_groups
     }
 
     /// Emits a pass after its operands.

@@ -5,7 +5,7 @@ use rand::seq::SliceRandom;
 use zeroize::Zeroizing;
 
 use super::filter_first::{PreparedRanking, chunked};
-use super::layout::{Layout, ShuffleLayout};
+use super::layout::{Layout, SHUFFLE_PART, ShuffleLayout};
 use super::parameters::{ReportParameters, TopKAlgorithm};
 use super::{contributors, filter_first};
 use crate::InputPart;
@@ -33,9 +33,9 @@ impl ReportParameters {
     ) -> Option<BundleLayout> {
         match self.algorithm {
             TopKAlgorithm::RadixSelect => None,
-            TopKAlgorithm::ChunkedFilter => {
-                Some((self.find_chunk_shape(is_dealt)?).get_bundle_layout(threshold, is_dealt))
-            }
+            TopKAlgorithm::ChunkedFilter => (self.find_chunk_shape(is_dealt)?)
+                .get_bundle_layout(threshold)
+                .ok(),
             _ if self.is_filtered_first() => (self.get_filter_first_dimensions().ok()?)
                 .get_bundle_layout(threshold, is_dealt)
                 .ok(),
@@ -63,38 +63,33 @@ pub(crate) struct BundleLayout {
 
 impl BundleLayout {
     pub(super) fn new(mask: DealtMask, ranking: Option<PreparedRanking>) -> Self {
-        Self {
-            ranking,
-            ..Self::from_masks(vec![mask])
-        }
+        Self::from_masks(vec![mask], ranking)
     }
 
-    pub(super) fn from_masks(masks: Vec<DealtMask>) -> Self {
+    /// The part of `ranking` follows the first of `masks`.
+    pub(super) fn from_masks(masks: Vec<DealtMask>, ranking: Option<PreparedRanking>) -> Self {
         Self {
             masks,
             shuffle: None,
-            ranking: None,
+            ranking,
         }
     }
 
     pub fn list_parts(&self) -> Vec<InputPart> {
         let shuffle_parts = self.shuffle.iter().map(ShuffleLayout::get_part);
-        let ranking_parts = self
-            .ranking
-            .iter()
-            .flat_map(PreparedRanking::iter_dealer_parts);
-        (self
-            .masks
-            .iter()
-            .flat_map(|mask| mask.get_parts())
-            .chain(shuffle_parts)
-            .chain(ranking_parts))
-        .collect()
+        let ranking_parts = (self.ranking.iter()).flat_map(PreparedRanking::iter_dealer_parts);
+        join_parts(
+            self.masks.iter().flat_map(|mask| mask.get_parts()),
+            shuffle_parts.chain(ranking_parts),
+        )
     }
 
     /// See [`crate::Program::list_filled_sizes_bytes`].
     pub fn list_filled_sizes_bytes(&self) -> Vec<usize> {
-        Vec::from_iter((self.masks.iter()).flat_map(|mask| [size_of::<u64>() * mask.length, 0]))
+        join_parts(
+            (self.masks.iter()).flat_map(|mask| [size_of::<u64>() * mask.length, 0]),
+            self.ranking.as_ref().map(|_| 0),
+        )
     }
 
     /// See [`crate::Program::build_dealer_parts`].
@@ -103,21 +98,23 @@ impl BundleLayout {
         rng: &mut Generator,
         mut fill_integers: impl FnMut(&mut Generator, usize, &mut [u8]),
     ) -> Vec<Zeroizing<Vec<u8>>> {
-        let mut parts = Vec::from_iter(self.masks.iter().flat_map(|mask| {
+        let masks = Vec::from_iter(self.masks.iter().flat_map(|mask| {
             mask.build_parts(|integers| fill_integers(rng, mask.first_part, integers))
         }));
-        parts.extend(
-            self.shuffle
-                .as_ref()
-                .map(|shuffle| draw_shuffle(shuffle, rng)),
-        );
-        parts.extend(
-            self.ranking
-                .as_ref()
-                .map(|ranking| ranking.draw_dealer_part(rng)),
-        );
-        parts
+        let shuffle = (self.shuffle.as_ref()).map(|shuffle| draw_shuffle(shuffle, rng));
+        let ranking = (self.ranking.as_ref()).map(|ranking| ranking.draw_dealer_part(rng));
+        join_parts(masks, shuffle.or(ranking))
     }
+}
+
+/// Returns the parts of the masks, with that of the permutations at [`SHUFFLE_PART`].
+fn join_parts<Part>(
+    masks: impl IntoIterator<Item = Part>,
+    permutations: impl IntoIterator<Item = Part>,
+) -> Vec<Part> {
+    let mut parts = Vec::from_iter(masks);
+    parts.splice(SHUFFLE_PART..SHUFFLE_PART, permutations);
+    parts
 }
 
 fn draw_shuffle(layout: &ShuffleLayout, rng: &mut impl CryptoRng) -> Zeroizing<Vec<u8>> {
@@ -156,7 +153,6 @@ mod tests {
 
     use super::*;
     use crate::report::contributors::Contributor;
-    use crate::report::layout::SHUFFLE_PART;
     use crate::report::shuffle::Shuffle;
     use crate::stage::{InputId, NodeId};
     use crate::testing::evaluate_value;

@@ -35,7 +35,7 @@ const MAX_UNCHUNKED_PRSS_ROW_COUNT: usize = 1 << 20;
 /// With a threshold above 3, the further dealers add up to half to the memory of the preparation.
 const MAX_UNCHUNKED_HIGH_THRESHOLD_ROW_COUNT: usize = 600_000;
 const MAX_UNCHUNKED_DEALT_ROW_COUNT: usize = 200_000;
-/// A filter is the cheapest up to this many result rows, and in chunks. No stage is built to count its cost then.
+/// A filter is the cheapest up to this many result rows, and in dealt chunks. No stage is built to count its cost then.
 const MAX_UNCOUNTED_TOP_COUNT: usize = 1024;
 
 /// What a candidate costs a party. The earlier field decides first.
@@ -75,9 +75,11 @@ impl ReportParameters {
         }
     }
 
-    /// Returns whether a stored [`TopKAlgorithm::FilterFirst`] may be too expensive, or cannot run in `cluster`.
+    /// Returns whether a stored filter may be too expensive, or cannot run in `cluster`.
     fn needs_other_algorithm(&self, cluster: SharingParameters) -> bool {
-        self.algorithm == TopKAlgorithm::FilterFirst
+        let is_counted = self.algorithm == TopKAlgorithm::FilterFirst
+            || (self.algorithm == TopKAlgorithm::ChunkedFilter && !cluster.is_dealt);
+        is_counted
             && (self.get_result_row_count() > MAX_UNCOUNTED_TOP_COUNT || !self.can_run(cluster))
     }
 
@@ -105,7 +107,8 @@ impl ReportParameters {
             .iter()
             .rfind(|candidate| candidate.is_filtered_first()))
         .filter(|filter| {
-            filter.is_chunked() || self.get_result_row_count() <= MAX_UNCOUNTED_TOP_COUNT
+            (filter.is_chunked() && cluster.is_dealt)
+                || self.get_result_row_count() <= MAX_UNCOUNTED_TOP_COUNT
         });
         let cheapest = filter.or_else(|| {
             let costs = (candidates.iter()).filter_map(|candidate| {
@@ -134,8 +137,11 @@ impl ReportParameters {
         self.validate_limits().is_ok()
             && (cluster.is_dealt
                 || !Program::Report(self.clone()).has_phases()
-                || (self.get_filter_first_dimensions())
-                    .is_ok_and(|dimensions| dimensions.can_prepare()))
+                || match self.is_chunked() {
+                    true => self.find_chunk_shape(false).is_some(),
+                    false => (self.get_filter_first_dimensions())
+                        .is_ok_and(|dimensions| dimensions.can_prepare()),
+                })
     }
 
     fn has_default_algorithm(&self) -> bool {

@@ -8,7 +8,7 @@ use quorate_math::{MAX_PRSS_PARTY_COUNT, Subset};
 
 use super::variables::MASKED_SUM;
 use crate::dealt_mask::DealtMask;
-use crate::stage::{NodeId, PRIME_BIT_COUNT, RandomVector};
+use crate::stage::{NodeId, PRIME_BIT_COUNT};
 use crate::{Builder, ProgramContext, ProgramError};
 
 /// One source of randomness.
@@ -68,9 +68,7 @@ impl ContributedMask<'_> {
         let length = self.summand.length;
         let read_summand = |&contributor: &Contributor| match contributor {
             Contributor::Key(subset) => (0..PRIME_BIT_COUNT as u8)
-                .map(|bit| {
-                    builder.read_subset_randomness(subset, RandomVector::BitPlane(bit), length)
-                })
+                .map(|bit| builder.read_subset_randomness(subset, Some(bit), length))
                 .collect(),
             Contributor::Dealer(dealer) => self.summand.read_planes(builder, dealer),
         };
@@ -82,11 +80,9 @@ impl ContributedMask<'_> {
         let (length, mut summands, mut dealers) = (self.summand.length, Vec::new(), Vec::new());
         for &contributor in self.contributors {
             match contributor {
-                Contributor::Key(subset) => summands.push(builder.read_subset_randomness(
-                    subset,
-                    RandomVector::Integers,
-                    length,
-                )),
+                Contributor::Key(subset) => {
+                    summands.push(builder.read_subset_randomness(subset, None, length))
+                }
                 Contributor::Dealer(dealer) => dealers.push(dealer),
             }
         }

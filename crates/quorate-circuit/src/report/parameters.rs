@@ -290,8 +290,8 @@ impl ReportParameters {
             ));
         }
         if self.is_chunked() {
-            if ([false, true].into_iter()).any(|is_dealt| self.find_chunk_shape(is_dealt).is_none())
-            {
+            // With PRSS, `adapt_algorithm` replaces chunks that have no shape.
+            if self.find_chunk_shape(true).is_none() {
                 return refuse(format!(
                     "top_count {} is too large for ChunkedFilter with {row_count} counterparties",
                     self.top_count

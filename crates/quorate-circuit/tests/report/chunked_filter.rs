@@ -1,21 +1,28 @@
 //! The report that filters its rows in chunks. A short list has five of them.
 
+use std::collections::BTreeSet;
+use std::ops::Range;
+
 use bytes::Bytes;
 use quorate_circuit::report::{ReportParameters, RowMap, TopKAlgorithm};
-use quorate_circuit::stage::{InputSource, Stage, Step};
+use quorate_circuit::stage::{Encoding, InputSource, Stage, Step};
 use quorate_circuit::{CostEstimate, Phase, Program, ProgramError};
 use quorate_math::SharingParameters;
+use rand::SeedableRng;
+use rand_chacha::ChaCha8Rng;
 
 use crate::filter_first::{assert_steps_are_valid, collect_outputs};
 use crate::job::Job;
 use crate::mapping::build_parameters;
+use crate::prepared_filter::list_due_stages;
+use crate::prepared_masks::assert_independent_masks;
 use crate::{DISTRIBUTIONS, Distribution, TestResult, draw_heavy_tail};
 
 const CHUNK_COUNT: usize = 5;
-/// The stage that orders the sample of the first chunk.
-const SAMPLE_STAGE: usize = 2;
-/// The stages of five chunks.
-const CHUNK_STAGE_COUNT: usize = 10;
+/// The stages of five chunks in a whole run, with PRSS and with dealt randomness.
+const CHUNK_STAGE_COUNTS: [usize; 2] = [10, 11];
+/// In both modes, the stage of a whole run that orders the sample of the first chunk.
+const SAMPLE_STAGE: usize = 3;
 
 fn create_parameters(row_count: usize, top_count: usize) -> ReportParameters {
     ReportParameters {
@@ -67,7 +74,7 @@ fn many_candidates_pass_through_a_second_filter() -> TestResult {
     for (seed, draw) in (0..).zip([DISTRIBUTIONS[0], DISTRIBUTIONS[2]]) {
         let job = create_job(create_parameters(60_001, 200), draw, seed)?;
         job.verify_result()?;
-        assert!(job.collect_revealed()?.len() >= CHUNK_STAGE_COUNT + 5);
+        assert!(job.collect_revealed()?.len() >= CHUNK_STAGE_COUNTS[seed as usize] + 5);
     }
     Ok(())
 }
@@ -130,61 +137,138 @@ fn the_outputs_of_the_chunks_depend_only_on_the_order_within_each_chunk() -> Tes
         |_, row| -(row as i64).pow(3),
         |_, row| (1000 * (row / 400)) as i64 - (row % 400) as i64,
     ];
-    let mut outputs = Vec::new();
-    for draw in patterns {
-        let job = create_job(create_parameters(400 * CHUNK_COUNT, 10), draw, 0)?;
-        outputs.push(collect_outputs(&job, 0)?[..CHUNK_STAGE_COUNT].to_vec());
+    for (seed, stage_count) in (0..).zip(CHUNK_STAGE_COUNTS) {
+        let parameters = create_parameters(400 * CHUNK_COUNT, 10);
+        let jobs = patterns.map(|draw| create_job(parameters.clone(), draw, seed));
+        let mut jobs = jobs.into_iter().collect::<TestResult<Vec<_>>>()?;
+        // A client that skips its range check makes the first row of each chunk overflow, which ranks it first.
+        let mut crafted = create_job(parameters, patterns[0], seed)?;
+        for (chunk, amount) in [1 << 60, -(1 << 55), (1 << 60) + 1].into_iter().enumerate() {
+            crafted.set_amount(0, 400 * chunk, amount);
+        }
+        jobs.push(crafted);
+        let expected = collect_outputs(&jobs[0], 0)?;
+        for job in &jobs[1..] {
+            assert!(collect_outputs(job, 0)?[..stage_count] == expected[..stage_count]);
+        }
     }
-    assert!(outputs[0] == outputs[1] && outputs[0] == outputs[2]);
     Ok(())
 }
 
 #[test]
 fn each_part_of_a_bundle_masks_one_chunk_and_is_checked() -> TestResult {
-    let mut job = create_job(create_parameters(1000, 3), draw_heavy_tail, 0)?;
-    let dealer = InputSource::Dealer(job.context.dealers[0]);
-    let stages = list_stages(&job, &collect_outputs(&job, 0)?)?;
-    let inputs = stages.iter().flat_map(Stage::get_inputs);
-    let mut parts = Vec::from_iter(inputs.filter(|id| id.source == dealer).map(|id| id.part));
-    parts.sort_unstable();
-    assert_eq!(parts, Vec::from_iter(0..2 * CHUNK_COUNT));
-    for part in parts {
-        job.get_part_mut(dealer, part)[0] ^= 2;
-        let error = job
-            .run_phase(Phase::Whole)
-            .err()
-            .ok_or("the job has a result")?;
-        assert!(error.to_string().contains("would fail"), "{error}");
-        job.get_part_mut(dealer, part)[0] ^= 2;
+    for (seed, has_permutations) in [(0, true), (1, false)] {
+        let mut job = create_job(create_parameters(1000, 3), draw_heavy_tail, seed)?;
+        let dealer = InputSource::Dealer(job.context.dealers[0]);
+        let stages = list_stages(&job, &collect_outputs(&job, 0)?)?;
+        let inputs = stages.iter().flat_map(Stage::get_inputs);
+        let mut parts = Vec::from_iter(inputs.filter(|id| id.source == dealer).map(|id| id.part));
+        parts.sort_unstable();
+        let part_count = 2 * CHUNK_COUNT + usize::from(has_permutations);
+        assert_eq!(parts, Vec::from_iter(0..part_count));
+        for part in parts {
+            job.get_part_mut(dealer, part)[0] ^= 2;
+            let error = job
+                .run_phase(Phase::Whole)
+                .err()
+                .ok_or("the job has a result")?;
+            assert!(error.to_string().contains("would fail"), "{error}");
+            job.get_part_mut(dealer, part)[0] ^= 2;
+        }
     }
+    Ok(())
+}
+
+#[test]
+#[ignore = "second tier"]
+fn no_prepared_mask_covers_two_values_of_the_chunks_or_of_the_candidates() -> TestResult {
+    // The second list has so many candidates that they are filtered, from stage 7 on.
+    for (row_count, top_count, first_stage, min_stage_count) in
+        [(403, 1, 0, 10), (20_000, 100, 7, 13)]
+    {
+        let job = create_job(create_parameters(row_count, top_count), draw_heavy_tail, 0)?;
+        let stages = list_due_stages(&job)?;
+        assert!(stages.len() >= min_stage_count, "{}", stages.len());
+        assert!(assert_independent_masks(&stages[first_stage..]) > 60 * 403);
+    }
+    Ok(())
+}
+
+/// The coalition of the dealers can subtract their summands, so only that of the PRSS key hides the totals from it.
+#[test]
+fn each_row_of_each_chunk_has_its_own_summand_of_the_key() -> TestResult {
+    let mut job = create_job(create_parameters(1000, 3), |_, _| 0, 0)?;
+    let rng = &mut ChaCha8Rng::seed_from_u64(1);
+    let parts = (job.get_program()).build_dealer_parts(2, false, rng, |_, _, _| {});
+    for &dealer in &job.context.dealers {
+        let parts = parts.iter().map(|part| part.to_vec());
+        (job.bundles).insert(InputSource::Dealer(dealer), parts.collect());
+    }
+    job.verify_result()?;
+    let mut evaluator = job.create_evaluator();
+    for stage in list_stages(&job, &collect_outputs(&job, 0)?)?.drain(..SAMPLE_STAGE) {
+        evaluator.run_stage(stage)?;
+    }
+    let integers = evaluator.get_published().as_chunks::<8>().0;
+    assert_eq!(BTreeSet::from_iter(integers).len(), 1000);
     Ok(())
 }
 
 #[test]
 fn a_pivot_of_an_unusual_rank_ends_the_attempt_while_it_needs_its_bundles() -> TestResult {
-    let job = create_job(create_parameters(5000, 10), draw_heavy_tail, 0)?;
-    let (program, mut evaluator, mut revealed) =
-        (job.get_program(), job.create_evaluator(), Vec::new());
-    while let Ok(Step::Stage(stage)) = program.build_step(&job.context, &revealed) {
-        evaluator.run_stage(stage)?;
-        // Inverted results make the pivot one of the lowest draws.
-        let flipped_bits = u8::MAX * u8::from(revealed.len() == SAMPLE_STAGE);
-        let output = &evaluator.get_revealed()[revealed.len()];
-        revealed.push(output.iter().map(|byte| byte ^ flipped_bits).collect());
+    for (seed, stage_count) in (0..).zip(CHUNK_STAGE_COUNTS) {
+        let job = create_job(create_parameters(5000, 10), draw_heavy_tail, seed)?;
+        let (program, mut evaluator, mut revealed) =
+            (job.get_program(), job.create_evaluator(), Vec::new());
+        while let Ok(Step::Stage(stage)) = program.build_step(&job.context, &revealed) {
+            let orders = list_sample_orders(&stage);
+            evaluator.run_stage(stage)?;
+            let mut output = evaluator.get_revealed()[revealed.len()].to_vec();
+            // Inverted results make the pivot one of the lowest draws.
+            for range in orders
+                .into_iter()
+                .filter(|_| revealed.len() == SAMPLE_STAGE)
+            {
+                output[range].iter_mut().for_each(|byte| *byte = !*byte);
+            }
+            revealed.push(output.into());
+        }
+        let step = program.build_step(&job.context, &revealed);
+        assert!(matches!(step, Err(ProgramError::UnusableSample { .. })));
+        assert!(program.needs_dealers(&job.context, &revealed));
+        // With PRSS, the selection's preparation and its three stages up to the shuffle follow.
+        let (outputs, end) = (
+            collect_outputs(&job, 0)?,
+            stage_count + 4 * usize::from(!job.context.is_dealt),
+        );
+        assert!(program.needs_dealers(&job.context, &outputs[..end - 1]));
+        assert!(!program.needs_dealers(&job.context, &outputs[..end]));
     }
-    let step = program.build_step(&job.context, &revealed);
-    assert!(matches!(step, Err(ProgramError::UnusableSample { .. })));
-    assert!(program.needs_dealers(&job.context, &revealed));
-    let outputs = collect_outputs(&job, 0)?;
-    assert!(program.needs_dealers(&job.context, &outputs[..CHUNK_STAGE_COUNT - 1]));
-    assert!(!program.needs_dealers(&job.context, &outputs[..CHUNK_STAGE_COUNT]));
     Ok(())
+}
+
+/// Returns the ranges of the revealed bits in the output of `stage`.
+fn list_sample_orders(stage: &Stage) -> Vec<Range<usize>> {
+    let (mut ranges, mut end) = (Vec::new(), 0);
+    for opening in stage
+        .openings
+        .iter()
+        .filter(|opening| opening.is_revealed())
+    {
+        let range = end..end + opening.get_size_bytes(stage.field);
+        end = range.end;
+        ranges.extend((opening.encoding == Encoding::Bits).then_some(range));
+    }
+    ranges
 }
 
 #[test]
 fn arbitrary_outputs_give_a_valid_step_or_an_error() -> TestResult {
-    let job = create_job(create_parameters(1000, 3), draw_heavy_tail, 1)?;
-    assert_steps_are_valid(&job, &collect_outputs(&job, 0)?)
+    for seed in 0..2 {
+        let job = create_job(create_parameters(1000, 3), draw_heavy_tail, seed)?;
+        assert_steps_are_valid(&job, &collect_outputs(&job, 0)?)?;
+    }
+    Ok(())
 }
 
 fn list_stages(job: &Job, outputs: &[Bytes]) -> TestResult<Vec<Stage>> {
@@ -207,7 +291,7 @@ fn the_prediction_of_a_stage_is_an_upper_bound() -> TestResult {
     let job = create_job(create_parameters(3000, 10), draw_heavy_tail, 1)?;
     let outputs = collect_outputs(&job, 0)?;
     let stages = list_stages(&job, &outputs)?;
-    for index in 0..=CHUNK_STAGE_COUNT {
+    for index in 0..CHUNK_STAGE_COUNTS[1] {
         let predicted = (job
             .get_program()
             .predict_stages(&job.context, &outputs[..index]))

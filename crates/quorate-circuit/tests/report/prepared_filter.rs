@@ -45,7 +45,7 @@ fn get_due_context(job: &Job) -> ProgramContext {
     }
 }
 
-fn list_due_stages(job: &Job) -> TestResult<Vec<Stage>> {
+pub fn list_due_stages(job: &Job) -> TestResult<Vec<Stage>> {
     let (outputs, mut stages) = (job.run_phase(Phase::Remainder)?.revealed, Vec::new());
     while let Step::Stage(stage) = job
         .get_program()

@@ -1,13 +1,14 @@
 //! Checkpoints as they are certified, stored and handed off.
 //!
 //! The encoding ends with the variables that come unchanged from the job's preparation. They can be
-//! most of a snapshot, and a peer that holds the preparation gets only the part before them.
+//! most of a snapshot, and a peer that holds the preparation gets only the part before them. The result
+//! of a preparation has only such variables, and in memory they are slices of its encoding.
 
 use std::sync::Arc;
 
 use bytes::Bytes;
 use quorate_circuit::stage::VariableId;
-use quorate_evaluation::evaluation::{Checkpoint, MaskShares};
+use quorate_evaluation::evaluation::{Checkpoint, MaskShares, MaskedVariable};
 use quorate_math::Field;
 use quorate_types::ids::{Digest, append_encoding, encode_value};
 use quorate_types::roster::Roster;
@@ -81,6 +82,11 @@ impl Snapshot {
         })
     }
 
+    /// No other result needs the dealers.
+    fn is_preparation_result(&self) -> bool {
+        self.position.is_result && self.needs_dealers
+    }
+
     /// Returns whether the snapshot is written. One with large masks is skipped unless its
     /// stage made a third of it, so that the writes of a job are proportional to its work. All
     /// parties skip the same ones.
@@ -123,6 +129,8 @@ pub struct CertifiedSnapshot {
     pub certificate: Certificate,
     /// What is written to disk, if anything: the encoding of both, followed by any dealt masks.
     pub disk_form: Option<Bytes>,
+    /// For the result of a preparation, the encoding that holds its variables.
+    pub(super) shared_encoding: Option<Bytes>,
 }
 
 impl CertifiedSnapshot {
@@ -133,12 +141,16 @@ impl CertifiedSnapshot {
         certificate: Certificate,
         job: &Assignment,
     ) -> Option<Self> {
-        let public = Self {
+        let mut public = Self {
             snapshot,
             compiler_version: job.compiler_version,
             certificate,
             disk_form: None,
+            shared_encoding: None,
         };
+        if public.snapshot.is_preparation_result() {
+            (public, _) = Self::decode_public(&public.encode_for_peer(false), None)?;
+        }
         public.add_disk_form(&*job.randomness)
     }
 
@@ -159,8 +171,14 @@ impl CertifiedSnapshot {
 
     /// Returns the encoding for a peer, without the prepared variables if it `has_preparation`.
     pub(crate) fn encode_for_peer(&self, has_preparation: bool) -> Bytes {
+        if let Some(encoding) = &self.shared_encoding {
+            return encoding.clone();
+        }
         let mut head = Snapshot::clone(&self.snapshot);
-        let prepared = head.checkpoint.take_prepared_variables();
+        let prepared = match head.is_preparation_result() {
+            true => std::mem::take(&mut head.checkpoint.variables),
+            false => head.checkpoint.take_prepared_variables(),
+        };
         let (ids, variables): (Vec<_>, Vec<_>) = prepared.into_iter().unzip();
         let head = encode_value(&(
             FORMAT_VERSION,
@@ -179,34 +197,44 @@ impl CertifiedSnapshot {
     /// `prepared_state`
     /// supplies the prepared variables if `data` omits them. Dealt masks follow if it `is_stored`.
     pub(crate) fn decode_verified(
-        data: &[u8],
+        data: &Bytes,
         assignment: &Assignment,
         roster: &Roster,
         prepared_state: Option<&Checkpoint>,
         is_stored: bool,
     ) -> Option<Self> {
-        let (compiler_version, content) =
-            decode_prefix(data).filter(|&(version, _)| version == assignment.compiler_version)?;
+        let (public, rest) = Self::decode_public(data, prepared_state)?;
+        let (snapshot, certificate) = (&public.snapshot, &public.certificate);
+        let is_valid = public.compiler_version == assignment.compiler_version
+            && certificate.claim.digest == snapshot.get_digest(assignment)
+            && certificate.is_valid(assignment, snapshot.position.attempt, roster);
+        let public = is_valid.then_some(public)?;
+        (assignment.randomness).restore_masks(public, is_stored.then_some(&rest))
+    }
+
+    /// Decodes the result of [`Self::encode_for_peer`] without verifying it, and returns the bytes after it.
+    fn decode_public(data: &Bytes, prepared_state: Option<&Checkpoint>) -> Option<(Self, Bytes)> {
+        let (compiler_version, content) = decode_prefix(data)?;
         let ((certificate, mut snapshot, ids), rest): (
             (Certificate, Snapshot, Vec<VariableId>),
             _,
         ) = postcard::take_from_bytes(content).ok()?;
-        let (variables, rest): (Vec<_>, _) = if ids.is_empty() || rest.is_empty() {
+        let rest = data.slice_ref(rest);
+        let (variables, rest) = if ids.is_empty() || rest.is_empty() {
             let find_variable = |id| prepared_state?.variables.get(id).cloned();
             (ids.iter().map(find_variable).collect::<Option<_>>()?, rest)
         } else {
-            postcard::take_from_bytes(rest).ok()?
+            MaskedVariable::decode_slices(rest)?
         };
         (snapshot.checkpoint.variables).extend(ids.into_iter().zip(variables));
-        let is_valid = certificate.claim.digest == snapshot.get_digest(assignment)
-            && certificate.is_valid(assignment, snapshot.position.attempt, roster);
-        let public = is_valid.then(|| Self {
+        let public = Self {
+            shared_encoding: (snapshot.is_preparation_result()).then(|| data.clone()),
             snapshot: Arc::new(snapshot),
             compiler_version,
             certificate,
             disk_form: None,
-        })?;
-        (assignment.randomness).restore_masks(public, is_stored.then_some(rest))
+        };
+        Some((public, rest))
     }
 
     /// Adds this party's dealt `masks`, if they are complete and agree with the certificate.

@@ -11,7 +11,7 @@ use quorate_api::content_id::ContentId;
 use quorate_api::dealt_bundle::{DealtBundle, DealtHeader};
 use quorate_api::input_shares::InputShares;
 use quorate_api::pairwise_keys::PairwiseKeys;
-use quorate_circuit::{InputPart, Program};
+use quorate_circuit::{InputKind, InputPart, Program};
 use quorate_evaluation::dealing::deal_twice;
 use quorate_math::{Field, PrssDealer};
 use quorate_types::identity::Identity;
@@ -23,6 +23,10 @@ use zeroize::Zeroizing;
 
 use super::claim::Offer;
 use super::packed_stage::PackedCodec;
+
+/// With PRSS, a party derives its shares of up to so many bytes of a bundle's integers when it opens the bundle.
+/// More would take a quarter of the memory of a long list's preparation, so the due job derives them.
+const MAX_EXPANDED_BYTES: usize = 9 << 20;
 
 /// One blob for all parties, or one for each.
 type Blobs = Vec<(ContentId, Bytes)>;
@@ -121,7 +125,7 @@ impl BundleScheme for MaskedBundles {
     }
 
     fn estimate_size_bytes(&self, layout: &[InputPart]) -> usize {
-        layout.iter().map(InputPart::get_size_bytes).sum()
+        sum_sizes_bytes(layout, InputKind::Bits) + count_expanded_bytes(layout)
     }
 
     fn share_parts(
@@ -184,16 +188,38 @@ impl BundleScheme for MaskedBundles {
         )?
         .open_seeds(&codec.roster, &codec.identity, codec.party)?;
         let omitted_sizes_bytes = list_omitted_sizes_bytes(codec);
+        // The zeros of each part are a slice of this.
+        let zeros = (layout.iter().zip(&omitted_sizes_bytes))
+            .filter(|&(_, &omitted_bytes)| omitted_bytes > 0)
+            .map(|(part, _)| part.get_size_bytes());
+        let zeros = Bytes::from(vec![0; zeros.max().unwrap_or(0)]);
+        let is_expanded = count_expanded_bytes(&layout) > 0;
         Result::from_iter(layout.iter().enumerate().map(|(index, part)| {
             let omitted_bytes = omitted_sizes_bytes.get(index).copied().unwrap_or(0);
             let rest = take_bytes(&mut body, part.get_size_bytes() - omitted_bytes)?;
-            let masked = match omitted_bytes {
-                0 => rest,
-                _ => [&vec![0; omitted_bytes][..], &rest].concat().into(),
+            let shares = match omitted_bytes {
+                0 => bundle.open_part(index, rest)?,
+                _ => {
+                    (bundle.open_part(index, zeros.slice(..part.get_size_bytes()))?).with_tail(rest)
+                }
             };
-            Ok(Arc::new(bundle.open_part(index, masked)?.expand_integers()))
+            Ok(Arc::new(match is_expanded {
+                true => shares.expand_integers(),
+                false => shares,
+            }))
         }))
     }
+}
+
+fn sum_sizes_bytes(layout: &[InputPart], kind: InputKind) -> usize {
+    let parts = layout.iter().filter(|part| part.kind == kind);
+    parts.map(InputPart::get_size_bytes).sum()
+}
+
+/// Returns the size of the shares that a party derives when it opens a PRSS bundle with `layout`.
+fn count_expanded_bytes(layout: &[InputPart]) -> usize {
+    let size_bytes = sum_sizes_bytes(layout, InputKind::Integers);
+    size_bytes * usize::from(size_bytes <= MAX_EXPANDED_BYTES)
 }
 
 /// The scheme with dealt randomness: an encrypted share for each party.
@@ -298,10 +324,12 @@ fn join_blob(header: &[u8], parts: &[Bytes]) -> (ContentId, Bytes) {
 
 #[cfg(test)]
 mod tests {
-    use quorate_circuit::report::ReportParameters;
+    use quorate_circuit::report::{MAX_COUNTERPARTY_COUNT, ReportParameters};
     use quorate_math::{SharingParameters, reconstruct_vector};
 
     use super::*;
+    use crate::engine::EngineConfig;
+    use crate::preparation::PreparedProgram;
 
     const ROW_COUNT: usize = 1024;
 
@@ -361,6 +389,16 @@ mod tests {
         );
         assert_ne!(deal_bundle(0, 2, 1).1, expected.1);
         assert_ne!(deal_bundle(1, 1, 1).1, expected.1);
+    }
+
+    #[test]
+    fn preparation_of_the_longest_list_fits_the_share_of_an_open_job() {
+        let parameters = SharingParameters::new(11, 3).unwrap();
+        let mut report = ReportParameters::new(MAX_COUNTERPARTY_COUNT, 200);
+        report.select_algorithm(parameters, 11);
+        let program = Arc::new(Program::Report(report));
+        let prepared = PreparedProgram::new(&program, parameters, &MaskedBundles, 0).unwrap();
+        assert!(prepared.size_bytes < EngineConfig::default().memory_budget_bytes / 100 * 44);
     }
 
     #[test]

@@ -84,12 +84,13 @@ fn unmask_bits(masked: &WireVector, mask: &[u8], output: &mut [u8]) {
     }
 }
 
-/// The inputs, variables, randomness and check of one stage.
+/// The inputs, variables, randomness and check of one subgraph of a stage.
+#[derive(Clone)]
 pub(super) struct StageBackend {
     pub stage: Arc<Stage>,
     pub randomness: Arc<JobRandomness>,
     /// The checkpoint that the stage starts from.
-    pub checkpoint: Checkpoint,
+    pub checkpoint: Arc<Checkpoint>,
     pub inputs: BTreeMap<InputId, Arc<InputShares>>,
     pub check: CheckAccumulator,
 }

@@ -102,6 +102,7 @@ pub(super) fn verify_identity(
 }
 
 /// The three partial sums of one party. They share one set of weights.
+#[derive(Clone)]
 pub(super) struct CheckAccumulator {
     field: Field,
     linear: LinearHash,
@@ -171,7 +172,7 @@ impl CheckAccumulator {
     }
 
     /// Returns the shares of `A` and `B` without their masks.
-    fn compute_sums(&self) -> [HashShare; 2] {
+    pub(crate) fn compute_sums(&self) -> [HashShare; 2] {
         let linear = self.linear.compute_hash();
         [&self.operands, &self.products].map(|hash| {
             let mut share = HashShare::default();
@@ -180,9 +181,15 @@ impl CheckAccumulator {
         })
     }
 
-    pub(crate) fn finish_share(&self, randomness: &JobRandomness, stage_index: u32) -> CheckShare {
+    /// Returns the share for the `sums` of all subgraphs.
+    pub(crate) fn finish_share(
+        &self,
+        sums: [HashShare; 2],
+        randomness: &JobRandomness,
+        stage_index: u32,
+    ) -> CheckShare {
         let (field, label) = (self.field, randomness.get_label(stage_index, 0));
-        let [mut degree, mut identity] = self.compute_sums();
+        let [mut degree, mut identity] = sums;
         let mut mask = HashShare::default();
         let key = MaskKey {
             label,

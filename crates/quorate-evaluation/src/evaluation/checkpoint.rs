@@ -41,6 +41,24 @@ impl MaskedVariable {
         }
     }
 
+    /// Decodes a list of variables from the start of `encoding` without a copy. Also returns the bytes after it.
+    pub fn decode_slices(encoding: Bytes) -> Option<(Vec<Arc<Self>>, Bytes)> {
+        type Fields<'a> = (Label, Field, bool, usize, &'a [u8]);
+        let (variables, rest) = postcard::take_from_bytes::<Vec<Fields>>(&encoding).ok()?;
+        let variables = variables
+            .into_iter()
+            .map(|(label, field, is_packed, length, data)| {
+                let masked = WireVector {
+                    field,
+                    is_packed,
+                    length,
+                    data: encoding.slice_ref(data),
+                };
+                Arc::new(Self::new(label, masked))
+            });
+        Some((variables.collect(), encoding.slice_ref(rest)))
+    }
+
     /// Returns the wire form of the opened value.
     pub(crate) fn get_opened_bytes(&self) -> &[u8] {
         &self.masked.data

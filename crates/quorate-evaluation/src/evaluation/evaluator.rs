@@ -1,6 +1,6 @@
 //! Runs one stage round by round, and computes the shares of a release.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::sync::Arc;
 
@@ -40,7 +40,8 @@ pub struct WrongValue;
 /// the other methods first do whatever work has been left out.
 pub struct StageEvaluator {
     machine: Machine,
-    backend: StageBackend,
+    /// One per subgraph of `machine`. They differ only in their checks.
+    backends: Vec<StageBackend>,
     /// The hashes of the terms of the current round, once its shares are computed.
     round_sums: Option<[HashShare; 2]>,
     /// Present if the sharings are packed.
@@ -73,7 +74,7 @@ impl StageEvaluator {
             check: CheckAccumulator::new(stage.field, &seed),
             stage: Arc::clone(&stage),
             randomness,
-            checkpoint,
+            checkpoint: checkpoint.into(),
             inputs,
         };
         let machine = Machine::new(&stage, &backend)?;
@@ -81,8 +82,8 @@ impl StageEvaluator {
             register_labels(&backend);
         }
         Ok(Self {
+            backends: vec![backend; machine.get_subgraph_count()],
             machine,
-            backend,
             round_sums: None,
             lanes,
         })
@@ -95,9 +96,11 @@ impl StageEvaluator {
 
     /// Returns this party's degree-2t shares of all openings of the current round.
     pub fn compute_shares(&mut self) -> Vec<u8> {
-        let shares = self.machine.compute_shares(&mut self.backend);
+        let shares = self.machine.compute_shares(&mut self.backends);
         // Deferred work adds other terms to the check.
-        (self.round_sums).get_or_insert_with(|| self.backend.check.compute_round_sums());
+        if self.round_sums.is_none() {
+            self.round_sums = Some(self.add_sums(CheckAccumulator::compute_round_sums));
+        }
         shares
     }
 
@@ -106,9 +109,11 @@ impl StageEvaluator {
         let mut shares = self.compute_shares();
         let [operands, mut tag] = self.round_sums.unwrap_or_default();
         (self.get_value_check()).add_public_terms(&mut tag, &operands, party, threshold);
-        let (randomness, field) = (&self.backend.randomness, self.backend.stage.field);
-        let label =
-            randomness.get_label(self.backend.get_stage_index(), self.get_round() as u32 + 1);
+        let (randomness, field) = (&self.backends[0].randomness, self.backends[0].stage.field);
+        let label = randomness.get_label(
+            self.backends[0].get_stage_index(),
+            self.get_round() as u32 + 1,
+        );
         randomness.add_zero_sharing(label, Purpose::CheckZero, field, &mut tag);
         shares.reserve_exact(TAG_BYTES);
         shares.extend(tag);
@@ -118,10 +123,10 @@ impl StageEvaluator {
     /// Returns the check of the value of the current round.
     pub fn get_value_check(&self) -> ValueCheck {
         ValueCheck {
-            stage: Arc::clone(&self.backend.stage),
+            stage: Arc::clone(&self.backends[0].stage),
             round: self.get_round(),
-            lane_count: self.backend.randomness.lane_count,
-            seed: (self.backend.randomness).get_check_seed(self.backend.get_stage_index()),
+            lane_count: self.backends[0].randomness.lane_count,
+            seed: (self.backends[0].randomness).get_check_seed(self.backends[0].get_stage_index()),
         }
     }
 
@@ -131,7 +136,7 @@ impl StageEvaluator {
             return Err(WrongValue);
         }
         self.apply_opened(
-            tagged.slice(..tagged.len() - self.backend.randomness.lane_count * TAG_BYTES),
+            tagged.slice(..tagged.len() - self.backends[0].randomness.lane_count * TAG_BYTES),
         );
         Ok(())
     }
@@ -139,17 +144,19 @@ impl StageEvaluator {
     /// Does the work that needs no further opened value: the check of the values opened so far,
     /// and the masks, inputs and known terms of the next shares.
     pub fn run_deferred_work(&mut self) {
-        self.machine.run_deferred_work(&mut self.backend);
-        if !self.backend.inputs.is_empty() {
+        self.machine.run_deferred_work(&mut self.backends);
+        if !self.backends[0].inputs.is_empty() {
             let remaining = self.machine.get_remaining_inputs();
-            self.backend.inputs.retain(|id, _| remaining.contains(id));
+            for backend in &mut self.backends {
+                backend.inputs.retain(|id, _| remaining.contains(id));
+            }
         }
     }
 
     /// Records the opened value of the current round and advances to the next, without computing.
     pub fn apply_opened(&mut self, opened: Bytes) {
         self.machine.apply_opened(match &mut self.lanes {
-            Some(lanes) => lanes.push_round(&self.backend.stage, opened),
+            Some(lanes) => lanes.push_round(&self.backends[0].stage, opened),
             None => opened,
         });
         self.round_sums = None;
@@ -158,17 +165,16 @@ impl StageEvaluator {
     /// Returns the checkpoint that ends the stage. Panics unless every round is opened.
     pub fn get_checkpoint(&self) -> Checkpoint {
         self.assert_all_opened();
-        let mut checkpoint = self.backend.checkpoint.clone();
-        checkpoint
-            .variables
-            .retain(|id, _| self.backend.stage.retained.contains(id));
+        let mut checkpoint = Checkpoint::clone(&self.backends[0].checkpoint);
+        let retained = BTreeSet::from_iter(&self.backends[0].stage.retained);
+        checkpoint.variables.retain(|id, _| retained.contains(id));
         for (id, opening, mut masked) in self.machine.get_outputs() {
             if let Some(lanes) = &self.lanes {
-                masked.data = lanes.copy_result(&self.backend.stage, opening);
-                masked.length *= self.backend.randomness.lane_count;
+                masked.data = lanes.copy_result(&self.backends[0].stage, opening);
+                masked.length *= self.backends[0].randomness.lane_count;
             }
-            let mut label = self.backend.get_label(opening);
-            if self.backend.stage.openings[opening.0 as usize].masking == Masking::Published {
+            let mut label = self.backends[0].get_label(opening);
+            if self.backends[0].stage.openings[opening.0 as usize].masking == Masking::Published {
                 label.opening_index = Label::PUBLISHED_INDEX;
             }
             let variable = MaskedVariable::new(label, masked);
@@ -180,21 +186,35 @@ impl StageEvaluator {
 
     /// Returns this party's dealt shares of the masks of [`Self::get_checkpoint`].
     pub fn select_masks(&self, checkpoint: &Checkpoint) -> MaskShares {
-        self.backend.randomness.select_masks(checkpoint)
+        self.backends[0].randomness.select_masks(checkpoint)
     }
 
     /// Completes the check of the stage. Panics unless every round is opened.
     pub fn finish_check(mut self) -> CheckShare {
         self.assert_all_opened();
         self.run_deferred_work();
-        let backend = &self.backend;
-        backend
-            .check
-            .finish_share(&backend.randomness, backend.get_stage_index())
+        let (backend, sums) = (
+            &self.backends[0],
+            self.add_sums(CheckAccumulator::compute_sums),
+        );
+        (backend.check).finish_share(sums, &backend.randomness, backend.get_stage_index())
+    }
+
+    /// Adds up the `compute_sums` of the checks of all subgraphs.
+    fn add_sums(
+        &self,
+        compute_sums: impl Fn(&CheckAccumulator) -> [HashShare; 2],
+    ) -> [HashShare; 2] {
+        let mut sums = [HashShare::default(); 2];
+        for backend in &self.backends {
+            let summands = compute_sums(&backend.check);
+            (backend.stage.field).add_vector(sums.as_flattened_mut(), summands.as_flattened());
+        }
+        sums
     }
 
     fn assert_all_opened(&self) {
-        let round_count = self.backend.stage.get_round_count();
+        let round_count = self.backends[0].stage.get_round_count();
         assert_eq!(self.get_round(), round_count, "opened round count");
     }
 }

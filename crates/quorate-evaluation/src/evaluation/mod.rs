@@ -14,7 +14,7 @@ mod randomness;
 mod value_check;
 
 pub use check::{CheckError, CheckShare, verify_check, verify_packed_check};
-pub use checkpoint::Checkpoint;
+pub use checkpoint::{Checkpoint, MaskedVariable};
 pub use dealt::{MaskShares, SegmentLayout, StateShare};
 pub use evaluator::{EvaluationError, StageEvaluator, WrongValue, compute_release};
 pub use label::Label;

@@ -17,13 +17,14 @@ use quorate_types::roster::Roster;
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 
-use crate::cluster::Cluster;
+use crate::cluster::{Cluster, Hooks};
 use crate::fixture::NoHooks;
 use crate::report_job::ReportJob;
 
 /// Each party's keys, and its shares of the masks of the checkpoint.
+#[derive(Clone)]
 pub struct DealtParties {
-    pub keys: Vec<PairwiseKeys>,
+    pub keys: Arc<[PairwiseKeys]>,
     masks: Vec<MaskShares>,
     /// Those of the last stage.
     pub state_shares: Vec<StateShare>,
@@ -83,6 +84,15 @@ impl DealtParties {
         cluster: &mut Cluster,
         stage: &Arc<Stage>,
     ) -> Vec<(ShareIndex, CheckShare)> {
+        self.evaluate_with_hooks(cluster, stage, &NoHooks)
+    }
+
+    pub fn evaluate_with_hooks(
+        &mut self,
+        cluster: &mut Cluster,
+        stage: &Arc<Stage>,
+        hooks: &impl Hooks,
+    ) -> Vec<(ShareIndex, CheckShare)> {
         let (plan, layout) = (PlanDigest(Digest::default()), SegmentLayout::new(stage));
         let segments = self.deal_segment(SegmentId {
             continuity: ContinuityValue::from_bytes([0; 16]),
@@ -102,7 +112,7 @@ impl DealtParties {
                 segment,
             ));
         }
-        let check_shares = cluster.run_stage(stage, &NoHooks);
+        let check_shares = cluster.run_stage(stage, hooks);
         self.state_shares.clear();
         for party in &mut cluster.parties {
             let masks = &mut self.masks[party.index];

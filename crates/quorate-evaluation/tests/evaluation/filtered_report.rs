@@ -141,7 +141,7 @@ fn corrupted_operand_of_any_stage_is_caught_or_harmless() {
     let prepared = job.cluster.clone();
     let stages = job.run_job(&NoHooks);
     for (cluster, plan, stages) in [
-        (initial, PREPARATION, vec![preparation]),
+        (initial, PREPARATION, preparation),
         (prepared, PlanDigest::default(), stages),
     ] {
         job.cluster = cluster;

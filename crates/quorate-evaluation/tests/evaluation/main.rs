@@ -1,6 +1,7 @@
 //! Runs stages on the shares of several parties, in one process and in lock step.
 
 mod carried_state;
+mod chunked_report;
 mod cluster;
 mod conversion_mask;
 mod corrupted_share;

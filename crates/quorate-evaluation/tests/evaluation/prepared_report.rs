@@ -125,7 +125,7 @@ fn corrupted_operand_of_a_preparation_or_of_its_due_job_is_caught_or_harmless() 
     let stages = job.run_job(&NoHooks);
 
     job.cluster = initial;
-    assert_corruption_is_caught(&mut job, PREPARATION, &preparation);
+    assert_corruption_is_caught(&mut job, PREPARATION, &preparation[0]);
     job.cluster = prepared;
     for stage in &stages[..4] {
         assert_corruption_is_caught(&mut job, PlanDigest::default(), stage);

@@ -98,10 +98,10 @@ impl ReportJob {
             ));
         }
         for &dealer in &context.dealers {
-            let parts = program.draw_dealer_parts(sharing.threshold, sharing.is_dealt, &mut rng);
+            let parts = program.draw_dealer_parts(sharing.threshold, context.is_dealt, &mut rng);
             bundles.push((
                 InputSource::Dealer(dealer),
-                program.get_dealer_layout(sharing.threshold, sharing.is_dealt),
+                program.get_dealer_layout(sharing.threshold, context.is_dealt),
                 parts,
             ));
         }
@@ -131,18 +131,21 @@ impl ReportJob {
         job
     }
 
-    /// Runs the preparation, which [`Self::run_job`] then reads, and returns its stage.
+    /// Runs the preparation, which [`Self::run_job`] then reads, and returns its stages.
     #[allow(dead_code, reason = "not every binary that includes this file uses it")]
-    pub fn run_preparation(&mut self, hooks: &impl Hooks) -> Arc<Stage> {
-        let threshold = self.context.threshold;
+    pub fn run_preparation(&mut self, hooks: &impl Hooks) -> Vec<Arc<Stage>> {
+        let (threshold, mut stages) = (self.context.threshold, Vec::new());
         self.context.phase = Phase::Preparation;
-        let Ok(Step::Stage(stage)) = self.program.build_step(&self.context, &[]) else {
-            panic!("the preparation has no stage");
-        };
-        let stage = Arc::new(stage);
         self.set_plan(PREPARATION);
-        let shares = self.cluster.run_stage(&stage, hooks);
-        assert_eq!(verify_check(stage.field, threshold, &shares), Ok(()));
+        while let Step::Stage(stage) = (self.program)
+            .build_step(&self.context, &self.cluster.parties[0].checkpoint.revealed)
+            .expect("a valid step")
+        {
+            let stage = Arc::new(stage);
+            let shares = self.cluster.run_stage(&stage, hooks);
+            assert_eq!(verify_check(stage.field, threshold, &shares), Ok(()));
+            stages.push(stage);
+        }
         let masks = Vec::from_iter(
             (self.cluster.parties.iter()).map(|party| party.randomness.take_prepared_masks()),
         );
@@ -152,7 +155,7 @@ impl ReportJob {
             party.checkpoint = party.checkpoint.to_prepared_state();
         }
         self.context.phase = Phase::Remainder;
-        stage
+        stages
     }
 
     /// Gives every party unused randomness of `plan`, which names [`PREPARATION`].

@@ -21,28 +21,32 @@ const SUBMISSION_DELAY: Duration = Duration::from_secs(90);
 const PREPARATION_TIME: Duration = Duration::from_secs(30);
 /// It holds the preparations of about two jobs.
 const MEMORY_BUDGET_BYTES: usize = 2 << 20;
+const CHUNKED_BUDGET_BYTES: usize = 3 << 20;
 /// It holds the segments of about two jobs.
 const DEALT_BUDGET_BYTES: usize = 16 << 20;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Mode {
     Prss,
+    /// PRSS, and a preparation of several stages.
+    Chunked,
     Dealt,
     Packed,
 }
 
-const MODES: [Mode; 3] = [Mode::Prss, Mode::Dealt, Mode::Packed];
+const MODES: [Mode; 4] = [Mode::Prss, Mode::Chunked, Mode::Dealt, Mode::Packed];
 
 fn get_budget_bytes(mode: Mode) -> usize {
     match mode {
         Mode::Prss => MEMORY_BUDGET_BYTES,
+        Mode::Chunked => CHUNKED_BUDGET_BYTES,
         _ => DEALT_BUDGET_BYTES,
     }
 }
 
 fn build_config(mode: Mode) -> ClusterConfig {
     let mut parameters = SharingParameters::new(PARTY_COUNT, 2);
-    if mode != Mode::Prss {
+    if matches!(mode, Mode::Dealt | Mode::Packed) {
         parameters = parameters.and_then(SharingParameters::with_dealt_randomness);
     }
     let mut config = ClusterConfig::new(parameters.expect("the parameters are allowed"));
@@ -52,7 +56,7 @@ fn build_config(mode: Mode) -> ClusterConfig {
 }
 
 /// All banks but one submit after `delay`.
-fn start_jobs(simulation: &mut Simulation, delay: Duration) {
+fn start_jobs(simulation: &mut Simulation, mode: Mode, delay: Duration) {
     let shape = ReportShape {
         counterparty_count: 1024,
         top_count: 10,
@@ -63,7 +67,10 @@ fn start_jobs(simulation: &mut Simulation, delay: Duration) {
             shape,
             BankSet::with_all(PARTY_COUNT).iter(),
         );
-        job.algorithm = TopKAlgorithm::FilterFirst;
+        job.algorithm = match mode {
+            Mode::Chunked => TopKAlgorithm::ChunkedFilter,
+            _ => TopKAlgorithm::FilterFirst,
+        };
         job.deadline = SUBMISSION_DELAY + Duration::from_secs(10 + index);
         (job.submissions.iter_mut()).for_each(|submission| submission.delay = delay);
         job.submissions[0].delay = SUBMISSION_DELAY;
@@ -71,9 +78,9 @@ fn start_jobs(simulation: &mut Simulation, delay: Duration) {
     }
 }
 
-fn prepare_jobs(config: ClusterConfig, seed: u64) -> TestResult<Simulation> {
-    let mut simulation = start_cluster(config, seed)?;
-    start_jobs(&mut simulation, Duration::ZERO);
+fn prepare_jobs(mode: Mode, seed: u64) -> TestResult<Simulation> {
+    let mut simulation = start_cluster(build_config(mode), seed)?;
+    start_jobs(&mut simulation, mode, Duration::ZERO);
     simulation.run_for(PREPARATION_TIME);
     Ok(simulation)
 }
@@ -114,7 +121,7 @@ fn finish_jobs(simulation: &mut Simulation) -> TestResult {
 #[test]
 fn every_open_job_is_prepared_once_and_its_files_end_with_it() -> TestResult {
     for mode in MODES {
-        let mut simulation = prepare_jobs(build_config(mode), 1)?;
+        let mut simulation = prepare_jobs(mode, 1)?;
         let statistics = get_statistics(&simulation, 0);
         assert!(
             statistics.spool_bytes > get_budget_bytes(mode) as u64 / 2,
@@ -150,7 +157,7 @@ fn every_open_job_is_prepared_once_and_its_files_end_with_it() -> TestResult {
 #[ignore = "second tier"]
 fn restarts_and_failures_discard_no_preparation() -> TestResult {
     for mode in MODES {
-        let mut simulation = prepare_jobs(build_config(mode), 2)?;
+        let mut simulation = prepare_jobs(mode, 2)?;
         for indices in [0..2, 2..4, 4..6] {
             restart_parties(&mut simulation, FaultKind::Kill, select_parties(indices));
             simulation.run_for(Duration::from_secs(5));
@@ -175,7 +182,7 @@ fn restarts_and_failures_discard_no_preparation() -> TestResult {
 #[ignore = "second tier"]
 fn party_with_a_lost_disk_gets_the_preparations_from_the_spools_of_its_peers() -> TestResult {
     for mode in [Mode::Prss, Mode::Dealt] {
-        let mut simulation = prepare_jobs(build_config(mode), 3)?;
+        let mut simulation = prepare_jobs(mode, 3)?;
         let peer_count = count_new_preparations(&simulation, 1);
         restart_parties(&mut simulation, FaultKind::LostDisk, select_parties([0]));
         simulation.run_for(PREPARATION_TIME);
@@ -199,7 +206,7 @@ fn party_with_a_lost_disk_gets_the_preparations_from_the_spools_of_its_peers() -
 #[ignore = "second tier"]
 fn truncated_and_swapped_files_cost_only_time() -> TestResult {
     for (mode, damaged_count) in MODES.into_iter().flat_map(|mode| [(mode, 2), (mode, 7)]) {
-        let mut simulation = prepare_jobs(build_config(mode), 4)?;
+        let mut simulation = prepare_jobs(mode, 4)?;
         simulation.damage_spools(select_parties(0..damaged_count));
         finish_jobs(&mut simulation)?;
     }
@@ -212,7 +219,7 @@ fn full_disks_and_a_small_budget_cost_only_time() -> TestResult {
     let mut config = build_config(Mode::Prss);
     config.engine.spool_budget_bytes = 1 << 20;
     let mut simulation = start_cluster(config, 5)?;
-    start_jobs(&mut simulation, SUBMISSION_DELAY);
+    start_jobs(&mut simulation, Mode::Prss, SUBMISSION_DELAY);
     simulation.run_for(Duration::from_secs(1));
     let fault = simulation.start_fault(FaultKind::FullDisk, PartySet::with_all(PARTY_COUNT));
     simulation.run_for(PREPARATION_TIME);
@@ -227,8 +234,13 @@ fn full_disks_and_a_small_budget_cost_only_time() -> TestResult {
 #[test]
 #[ignore = "second tier"]
 fn restored_files_serve_no_second_plan() -> TestResult {
-    for (mode, survivor_count) in [(Mode::Prss, 0), (Mode::Prss, 2), (Mode::Packed, 2)] {
-        let mut simulation = prepare_jobs(build_config(mode), 6)?;
+    for (mode, survivor_count) in [
+        (Mode::Prss, 0),
+        (Mode::Prss, 2),
+        (Mode::Chunked, 2),
+        (Mode::Packed, 2),
+    ] {
+        let mut simulation = prepare_jobs(mode, 6)?;
         simulation.take_backup(PartySet::with_all(PARTY_COUNT));
         simulation.run_for(SUBMISSION_DELAY);
         simulation.apply_rollback(&Rollback {
@@ -252,7 +264,13 @@ fn restored_files_serve_no_second_plan() -> TestResult {
 #[test]
 #[ignore = "second tier"]
 fn spooled_binding_serves_no_second_plan() -> TestResult {
-    let mut simulation = prepare_jobs(build_config(Mode::Prss), 7)?;
+    [Mode::Prss, Mode::Chunked]
+        .into_iter()
+        .try_for_each(roll_back_with_bindings)
+}
+
+fn roll_back_with_bindings(mode: Mode) -> TestResult {
+    let mut simulation = prepare_jobs(mode, 7)?;
     let parties = PartySet::with_all(PARTY_COUNT);
     simulation.take_backup(parties);
     simulation.run_until("a job has a result", 2 * SUBMISSION_DELAY, |simulation| {

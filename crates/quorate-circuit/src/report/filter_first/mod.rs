@@ -169,13 +169,10 @@ impl<'a> FilterFirst<'a> {
         if phase != Phase::Preparation {
             context.validate_banks()?;
         }
-        let stages = match context.is_dealt
-            || dimensions.has_stored_keys
-            || dimensions.has_wide_keys
-        {
+        let stages = match context.is_dealt || dimensions.has_wide_keys {
             true if phase != Phase::Whole => {
                 return Err(ProgramError::InvalidContext(format!(
-                    "phase is {phase:?}, expected Whole with dealt randomness, chunks or wide keys"
+                    "phase is {phase:?}, expected Whole with dealt randomness or wide keys"
                 )));
             }
             true => Stages::Dealt(DealtStages::new(dimensions, utilization, context).into()),
@@ -186,6 +183,13 @@ impl<'a> FilterFirst<'a> {
             phase,
             stages,
         })
+    }
+
+    fn get_prepared_stages(&self) -> Option<&PreparedStages> {
+        match &self.stages {
+            Stages::Dealt(_) => None,
+            Stages::Prepared(stages) => Some(stages),
+        }
     }
 
     /// Builds the step after `stage_count` stages of [`Phase::Preparation`], if that is the plan's phase.
@@ -228,8 +232,10 @@ impl<'a> FilterFirst<'a> {
     /// failure needs new bundles.
     pub fn count_dealer_stages(&self) -> usize {
         match &self.stages {
-            _ if self.phase == Phase::Preparation => 1,
-            Stages::Dealt(_) => self.dimensions.first_stage_index + 1,
+            _ if self.phase == Phase::Preparation => self.dimensions.first_stage_index,
+            Stages::Dealt(_) => {
+                self.dimensions.first_stage_index + usize::from(!self.dimensions.has_stored_keys)
+            }
             Stages::Prepared(stages) => {
                 self.dimensions.first_stage_index + stages.count_fixed_stages()
             }

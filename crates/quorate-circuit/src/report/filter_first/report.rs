@@ -12,7 +12,7 @@ use crate::report::release::ReleaseFormat;
 use crate::report::totals::Totals;
 use crate::report::variables::KEY_BITS;
 use crate::stage::{PRIME_BIT_COUNT, Stage, Step};
-use crate::{Builder, ProgramContext, ProgramError};
+use crate::{Builder, Phase, ProgramContext, ProgramError};
 
 /// The first stage publishes the masked totals.
 const CONVERSION_STAGE_INDEX: usize = 1;
@@ -52,7 +52,13 @@ impl<'a> FilteredReport<'a> {
     ) -> Result<Self, ProgramError> {
         let chunks = parameters.find_chunk_shape(context.is_dealt);
         let dimensions = match chunks {
-            Some(shape) => shape.get_dimensions(),
+            None if parameters.is_chunked() => {
+                return Err(ProgramError::InvalidParameters(format!(
+                    "top_count {} is too large for ChunkedFilter with PRSS",
+                    parameters.top_count
+                )));
+            }
+            Some(shape) => shape.get_dimensions(context.phase),
             None => parameters.get_filter_first_dimensions()?,
         };
         let layout = Layout::new(parameters);
@@ -71,7 +77,7 @@ impl<'a> FilteredReport<'a> {
 
     /// Builds the step after the stages whose outputs are `revealed`.
     pub fn build_step(&self, revealed: &[Bytes]) -> Result<Step, ProgramError> {
-        if let Some(step) = self.selection.build_preparation_step(revealed.len()) {
+        if let Some(step) = self.build_preparation_step(revealed.len())? {
             return Ok(step);
         }
         Ok(match self.selection.find_progress(revealed)? {
@@ -85,6 +91,21 @@ impl<'a> FilteredReport<'a> {
                 let format = ReleaseFormat::new(self.parameters, &self.layout, self.context);
                 Step::Release(format.release_rows(rows.table, &rows.rows, output_bit_count))
             }
+        })
+    }
+
+    /// Returns the number of stages up to the first checkpoint from which another attempt may continue.
+    pub fn count_dealer_stages(&self) -> usize {
+        self.selection.count_dealer_stages()
+    }
+
+    /// Builds the step after `stage_count` stages of a preparation, if that is the plan's phase.
+    fn build_preparation_step(&self, stage_count: usize) -> Result<Option<Step>, ProgramError> {
+        let is_pending = self.context.phase == Phase::Preparation
+            && stage_count < self.selection.dimensions.first_stage_index;
+        Ok(match self.chunks.filter(|_| is_pending) {
+            Some(_) => Some(Step::Stage(self.build_input_stage(stage_count, &[])?)),
+            None => self.selection.build_preparation_step(stage_count),
         })
     }
 
@@ -114,8 +135,12 @@ impl<'a> FilteredReport<'a> {
 
     /// Passes the stages of a usual run to `visit`.
     pub fn visit_typical_stages(&self, visit: &mut dyn FnMut(Stage)) -> Result<(), ProgramError> {
-        if let Some(Step::Stage(stage)) = self.selection.build_preparation_step(0) {
-            visit(stage);
+        if self.context.phase == Phase::Preparation {
+            let mut stage_count = 0;
+            while let Some(Step::Stage(stage)) = self.build_preparation_step(stage_count)? {
+                visit(stage);
+                stage_count += 1;
+            }
             return Ok(());
         }
         for index in 0..self.selection.dimensions.first_stage_index {
@@ -134,7 +159,11 @@ impl<'a> FilteredReport<'a> {
                 layout,
                 context,
             };
-            return pipeline.build_stage(index, revealed);
+            let stage = match self.selection.get_prepared_stages() {
+                Some(selection) => pipeline.build_prepared_stage(index, revealed, selection)?,
+                None => pipeline.build_dealt_stage(index, revealed)?,
+            };
+            return Ok(self.selection.retain_preparation(stage));
         }
         let mut builder = Builder::new(Field::Prime);
         let totals = Totals::new(&self.layout, self.context, &[]);

@@ -107,6 +107,7 @@ pub(super) fn build_snapshot(job: &Job, needs_dealers: bool) -> CertifiedSnapsho
         compiler_version: job.state.assignment.compiler_version,
         certificate,
         disk_form: None,
+        shared_encoding: None,
     };
     certified.disk_form = (!needs_dealers).then(|| certified.encode_for_peer(false));
     certified
@@ -462,7 +463,7 @@ fn snapshot_is_rejected_under_other_keys_or_another_compiler_version() {
         assignments.each_ref().map(is_accepted),
         [true, false, false]
     );
-    let relabelled = [&[data[0], 2], &data[2..]].concat();
+    let relabelled = Bytes::from([&[data[0], 2], &data[2..]].concat());
     assert!(
         CertifiedSnapshot::decode_verified(&relabelled, &assignments[2], &roster, None, false)
             .is_none()

@@ -24,13 +24,34 @@ use crate::spool::{Spool, SpoolFile};
 
 /// The content of a preparation's file.
 #[derive(Serialize, Deserialize)]
-struct Record {
+struct Record<Data = Bytes> {
     /// By dealer, the blobs that this party can send. With PRSS it derives its shares from them.
-    blobs: BTreeMap<PartyId, Vec<(ContentId, Bytes)>>,
+    blobs: BTreeMap<PartyId, Vec<(ContentId, Data)>>,
     /// With dealt randomness, this party's shares.
     shares: Vec<(InputId, WireVector)>,
     /// The certified result of the preparation's stage, if it has one.
-    result: Option<Bytes>,
+    result: Option<Data>,
+}
+
+impl Record {
+    /// Decodes `encoding`. With PRSS, the record consists of slices of it, and so takes no further memory.
+    fn decode_slices(encoding: &Bytes, has_private_blobs: bool) -> Option<Self> {
+        let record: Record<&[u8]> = postcard::from_bytes(encoding).ok()?;
+        // A slice would keep the encoded shares in memory.
+        let get_bytes = |data| match has_private_blobs {
+            true => Bytes::copy_from_slice(data),
+            false => encoding.slice_ref(data),
+        };
+        let blobs = record.blobs.into_iter().map(|(dealer, blobs)| {
+            let blobs = blobs.into_iter().map(|(id, data)| (id, get_bytes(data)));
+            (dealer, blobs.collect())
+        });
+        Some(Self {
+            blobs: blobs.collect(),
+            shares: record.shares,
+            result: record.result.map(get_bytes),
+        })
+    }
 }
 
 /// A [`Record`], and the inputs of the due job that follow from it.
@@ -157,8 +178,9 @@ impl Generation {
 
 impl Load {
     fn decode_file(&self, codec: &BundleCodec, file: SpoolFile) -> Option<Restored> {
-        let mut record: Record = file.decode_value()?;
-        let inputs = match codec.scheme.has_private_blobs() {
+        let has_private_blobs = codec.scheme.has_private_blobs();
+        let mut record = Record::decode_slices(&file.decrypt_value()?, has_private_blobs)?;
+        let inputs = match has_private_blobs {
             true => (record.shares.drain(..))
                 .map(|(id, shares)| (id, Arc::new(InputShares::from_explicit(shares))))
                 .collect(),

@@ -1,13 +1,15 @@
 //! The sizes of the chunks and of their filters. They depend only on the program and the randomness mode.
 
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 
 use crate::report::filter_first::compaction::{Compaction, MAX_SLOT_COUNT};
 use crate::report::filter_first::pivot::{CANDIDATE_BIT_COUNT, Sample};
-use crate::report::filter_first::shape::{COMPARISON_COST, Filter, SAMPLE_SIZES, Shape};
+use crate::report::filter_first::prepared::{self, PreparedShape};
+use crate::report::filter_first::shape::{COMPARISON_COST, SAMPLE_SIZES, Shape};
+use crate::report::filter_first::survivors::PreparedCompaction;
 
-/// The most rows of a chunk with PRSS.
-const MAX_PRSS_ROW_COUNT: usize = 1 << 19;
+/// The most rows of a chunk with PRSS. Each chunk of a stage can have its own thread.
+const MAX_PRSS_ROW_COUNT: usize = 1 << 18;
 /// The same with dealt randomness, where a party also holds the segments of two stages.
 const MAX_DEALT_ROW_COUNT: usize = 1 << 16;
 
@@ -20,7 +22,9 @@ const RETRY_PROBABILITY: f64 = 3e-7;
 const TAIL_EXPONENT: usize = 15;
 
 /// A row of the final selection is stored, compared and compacted, and none of that overlaps other work.
-const CANDIDATE_COST: usize = 6 * COMPARISON_COST;
+const DEALT_CANDIDATE_COST: usize = 6 * COMPARISON_COST;
+/// The same with PRSS, in the unit of [`prepared::estimate_sample_cost`].
+const PRSS_CANDIDATE_COST: usize = 300;
 
 /// How a long list is reduced to *candidates*: the survivors of all chunks, followed by zeros.
 #[derive(Clone, Copy, Debug)]
@@ -28,7 +32,9 @@ pub(crate) struct ChunkShape {
     pub(super) row_count: usize,
     pub(super) chunk_count: usize,
     pub(super) is_dealt: bool,
-    pub(super) filter: Filter,
+    pub(super) sample: Sample,
+    /// The number of draws above a chunk's pivot.
+    pub(super) pivot_rank: usize,
     /// The most survivors of one chunk.
     pub(super) capacity: usize,
     /// The selection among the candidates.
@@ -51,21 +57,39 @@ impl ChunkShape {
             ..=1 => SHORT_LIST_CHUNK_COUNT,
             chunk_count => chunk_count,
         };
-        let bounds = SAMPLE_SIZES
-            .map(|draw_count| Bounds::new(row_count, chunk_count, top_count, draw_count));
-        let bounds = (bounds.into_iter().flatten()).min_by_key(|bounds| {
-            let Filter {
-                sample, compaction, ..
-            } = bounds.filter;
+        let chunk_row_count = row_count.div_ceil(chunk_count);
+        let (draw_counts, block_bit_count, max_capacity) = match is_dealt {
+            true => (&SAMPLE_SIZES[..], CANDIDATE_BIT_COUNT, MAX_SLOT_COUNT),
+            false => (
+                &prepared::SAMPLE_SIZES[..],
+                prepared::BLOCK_BIT_COUNT,
+                PreparedCompaction::MAX_CAPACITY,
+            ),
+        };
+        let counts = top_count..=max_capacity.min(row_count / chunk_count * 3 / 5);
+        let bounds = draw_counts.iter().filter_map(|&draw_count| {
+            let sample = Sample::new(chunk_row_count, draw_count, block_bit_count);
+            Bounds::new(sample, chunk_count, counts.clone())
+        });
+        let bounds = bounds.min_by_key(|bounds| {
+            let (sample, candidate_count) = (bounds.sample, bounds.candidate_count);
+            if !is_dealt {
+                return chunk_count * prepared::estimate_sample_cost(sample)
+                    + candidate_count * PRSS_CANDIDATE_COST;
+            }
             let chunk_cost = sample.estimate_cost()
-                + compaction.estimate_cost(bounds.candidate_count / chunk_count);
-            chunk_count * chunk_cost + bounds.candidate_count * CANDIDATE_COST
+                + Compaction::new(chunk_row_count).estimate_cost(candidate_count / chunk_count);
+            chunk_count * chunk_cost + candidate_count * DEALT_CANDIDATE_COST
         })?;
+        if !is_dealt {
+            PreparedShape::new(bounds.candidate_count, top_count)?;
+        }
         Some(Self {
             row_count,
             chunk_count,
             is_dealt,
-            filter: bounds.filter,
+            sample: bounds.sample,
+            pivot_rank: bounds.pivot_rank,
             capacity: bounds.capacity,
             selection: Shape::new(bounds.candidate_count, top_count, is_sorted)?,
         })
@@ -83,23 +107,17 @@ impl ChunkShape {
     }
 }
 
-/// A filter, with the bounds of its survivors in one chunk and in all.
+/// A pivot, with the bounds of its survivors in one chunk and in all.
 struct Bounds {
-    filter: Filter,
+    sample: Sample,
+    pivot_rank: usize,
     capacity: usize,
     candidate_count: usize,
 }
 
 impl Bounds {
-    fn new(
-        row_count: usize,
-        chunk_count: usize,
-        top_count: usize,
-        draw_count: usize,
-    ) -> Option<Self> {
-        let chunk_row_count = row_count.div_ceil(chunk_count);
-        let sample = Sample::new(chunk_row_count, draw_count, CANDIDATE_BIT_COUNT);
-        let counts = top_count..=MAX_SLOT_COUNT.min(row_count / chunk_count * 3 / 5);
+    /// Returns `None` unless the survivors of `sample` are almost always within `counts`.
+    fn new(sample: Sample, chunk_count: usize, counts: RangeInclusive<usize>) -> Option<Self> {
         let probability = RETRY_PROBABILITY / chunk_count as f64;
         let pivot_rank = sample.find_pivot_rank(counts.clone(), probability)?;
         let capacity = sample.bound_survivors(pivot_rank, counts, probability)?;
@@ -107,13 +125,10 @@ impl Bounds {
         // by `draw_count - pivot_rank`. Bernstein's inequality bounds the sum of those variables.
         let gap_count = chunk_count * (pivot_rank + 1);
         let sum = gap_count + (2 * gap_count * TAIL_EXPONENT).isqrt() + 1 + TAIL_EXPONENT;
-        let rate = (draw_count - pivot_rank) as f64 * sample.get_row_probability();
+        let rate = (sample.draw_count - pivot_rank) as f64 * sample.get_row_probability();
         Some(Self {
-            filter: Filter {
-                sample,
-                pivot_rank,
-                compaction: Compaction::new(chunk_row_count),
-            },
+            sample,
+            pivot_rank,
             capacity,
             candidate_count: ((sum as f64 / rate) as usize).min(chunk_count * capacity),
         })
@@ -126,7 +141,7 @@ mod tests {
 
     /// Returns the probability that at most `pivot_rank` draws hit the top `row_count` rows, all of which
     /// then survive.
-    fn compute_survival_probability(filter: Filter, row_count: usize) -> f64 {
+    fn compute_survival_probability(filter: ChunkShape, row_count: usize) -> f64 {
         let probability = (row_count as f64 * filter.sample.get_row_probability()).min(1.0);
         let draw_count = filter.sample.draw_count as i32;
         let compute_mass = |count: i32| {
@@ -148,7 +163,7 @@ mod tests {
         ] {
             for is_dealt in [false, true] {
                 let shape = ChunkShape::new(row_count, top_count, false, is_dealt).unwrap();
-                let survive = |count| compute_survival_probability(shape.filter, count);
+                let survive = |count| compute_survival_probability(shape, count);
                 let chunk_probability = 1.0 - survive(top_count) + survive(shape.capacity + 1);
                 // The distribution of the sum, with each chunk's survivors rounded up to a multiple of `unit`.
                 let unit = shape.capacity.div_ceil(400);

@@ -9,7 +9,6 @@ use super::rows::{DIGIT_BIT_COUNT, RADIX};
 use crate::Builder;
 use crate::gadgets::{encode_one_hot, pack_planes};
 use crate::report::filter_first::pivot::Sample;
-use crate::report::holders::ClearedBits;
 use crate::report::namespace::Namespace;
 use crate::report::pairs::{PairBatch, PairComparator, PairShape};
 use crate::report::query::Partitions;
@@ -60,10 +59,9 @@ impl PreparedFilter {
         self.sample.draw_count * bit_count / 8 + self.comparator.get_size_bytes()
     }
 
-    /// Stores the tables for a conversion mask with the 62 planes `mask_bits`.
-    pub fn prepare_tables(&self, builder: &mut Builder, mask_bits: &[NodeId]) {
+    /// Stores the tables, and returns the indices of the draws.
+    pub fn prepare_tables(&self, builder: &mut Builder) -> DrawIndices {
         let indices = DrawIndices::new(builder, self.sample, true);
-        DrawTables::new(builder, &indices, Some(mask_bits));
         FlagTables::new(builder, self.row_count, self.count_digits(), true);
         let mask = self.read_mask(builder);
         let (planes, low_results) = (
@@ -75,27 +73,25 @@ impl PreparedFilter {
         let planes = self.split_digit_planes(builder, mask);
         let digits = encode_one_hot(builder, &planes);
         builder.store_variable(MASK_DIGITS, digits);
+        indices
     }
 
     /// Keeps the variables of [`Self::prepare_tables`], in each stage before [`Self::reveal_order`].
     pub fn retain_tables(&self, builder: &mut Builder) {
         let mut unused = Builder::new(Field::Binary);
         let indices = DrawIndices::new(&mut unused, self.sample, false);
-        DrawTables::new(&mut unused, &indices, None).retain_variables(builder);
         self.comparator.retain_tables(builder);
         self.retain_flag_tables(builder, &indices);
     }
 
-    /// Reveals the results of all pairs of draws, in the fourth round.
-    pub fn reveal_order(&self, builder: &mut Builder, cleared_bits: ClearedBits) {
+    /// Reveals the results of all pairs of draws, in the fourth round. `fetch_draws` returns their bits `[bit][draw]`.
+    pub fn reveal_order(
+        &self,
+        builder: &mut Builder,
+        fetch_draws: impl FnOnce(&mut Builder, &DrawIndices) -> NodeId,
+    ) {
         let indices = DrawIndices::new(builder, self.sample, false);
-        let totals = DrawTables::new(builder, &indices, None).fetch_totals(
-            builder,
-            &indices,
-            self.row_count,
-            self.bit_count,
-            cleared_bits,
-        );
+        let totals = fetch_draws(builder, &indices);
         let mask = self.read_mask(builder);
         let published = builder.publish_masked(totals, mask);
         builder.store_published(MASKED_DRAWS, published);

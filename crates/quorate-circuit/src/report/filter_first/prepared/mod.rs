@@ -7,36 +7,32 @@ mod draws;
 mod filter;
 mod flags;
 mod indices;
+mod row_filter;
 mod rows;
 mod shape;
+mod source;
+mod stored_keys;
 mod tables;
 #[cfg(test)]
 mod tests;
 
 use bytes::Bytes;
-use quorate_math::Field;
 
-use self::filter::PreparedFilter;
 use self::flags::GROUP_COUNT;
-use self::rows::{DIGIT_BIT_COUNT, RowTables};
-pub(super) use self::shape::PreparedShape;
+pub(super) use self::row_filter::RowFilter;
+use self::rows::DIGIT_BIT_COUNT;
+pub(super) use self::shape::{BLOCK_BIT_COUNT, PreparedShape, SAMPLE_SIZES, estimate_sample_cost};
+use self::source::{RowForm, RowSource};
 use super::progress::{Interruption, SelectedRows, read_output, replay_selection};
-use super::survivors::{
-    CountSetup, MaskedCounts, PreparedCompaction, PreparedRanking, SurvivorCounts,
-};
+use super::survivors::{CountSetup, MaskedCounts, PreparedRanking, SurvivorCounts};
 use super::{Dimensions, MAX_SHUFFLED_ROW_COUNT};
 use crate::dealt_mask::DealtMask;
 use crate::gadgets::reduce_summands;
 use crate::report::contributors::{ContributedMask, Contributor, list_contributors};
 use crate::report::query::Partitions;
-use crate::report::selection::order_draws;
-use crate::report::variables::{MASKED_SUM, RESULT_MASK};
+use crate::report::variables::RESULT_MASK;
 use crate::stage::{NodeId, PRIME_BIT_COUNT};
 use crate::{Builder, Phase, ProgramContext, ProgramError};
-
-/// The prepared bits per row of [`RowTables`], and of the flags.
-const ROW_TABLE_BIT_COUNT: usize = 302;
-const FLAG_TABLE_BIT_COUNT: usize = 64;
 
 /// A stage, with the public values that it depends on.
 pub(super) enum PreparedStep {
@@ -57,21 +53,12 @@ pub(super) enum PreparedStep {
     },
 }
 
-/// The gadgets between the conversion and the shuffle.
-struct FilterGadgets {
-    filter: PreparedFilter,
-    draw_count: usize,
-    pivot_rank: usize,
-    compaction: PreparedCompaction,
-}
-
 /// The gadgets of a selection, which depend only on the program.
 pub(super) struct PreparedGadgets {
     dimensions: Dimensions,
-    /// The number of bits of a total that are ranked.
-    bit_count: usize,
+    rows: RowSource,
     counts: SurvivorCounts,
-    filter: Option<FilterGadgets>,
+    filter: Option<RowFilter>,
     pub ranking: PreparedRanking,
 }
 
@@ -86,18 +73,24 @@ impl PreparedGadgets {
         })?;
         let digit_count =
             (dimensions.total_bit_count.div_ceil(DIGIT_BIT_COUNT)).max(GROUP_COUNT - 1);
-        let bit_count = (digit_count * DIGIT_BIT_COUNT).min(PRIME_BIT_COUNT);
+        let (bit_count, form) = match dimensions.has_stored_keys {
+            true => (dimensions.total_bit_count, RowForm::Keys),
+            false => (
+                (digit_count * DIGIT_BIT_COUNT).min(PRIME_BIT_COUNT),
+                RowForm::Totals(dimensions.cleared_bits),
+            ),
+        };
+        let rows = RowSource {
+            row_count,
+            bit_count,
+            form,
+        };
         let sorted_count = top_count * usize::from(dimensions.shape.is_sorted);
         Ok(Self {
             dimensions,
-            bit_count,
+            rows,
             counts: shape.counts,
-            filter: shape.filter.map(|(sample, pivot_rank)| FilterGadgets {
-                filter: PreparedFilter::new(row_count, bit_count, sample),
-                draw_count: sample.draw_count,
-                pivot_rank,
-                compaction: PreparedCompaction::new(row_count, shape.counts.capacity),
-            }),
+            filter: (shape.filter).map(|pivot| RowFilter::new(rows, pivot, shape.counts.capacity)),
             ranking: PreparedRanking::new(
                 shape.counts,
                 sorted_count,
@@ -108,22 +101,9 @@ impl PreparedGadgets {
 
     /// Returns about the size of the result of the preparation.
     pub fn estimate_size_bytes(&self) -> usize {
-        let plane_size_bytes = self.dimensions.shape.row_count.div_ceil(8);
-        let filter_bytes = self.filter.as_ref().map_or(0, |gadgets| {
-            FLAG_TABLE_BIT_COUNT * plane_size_bytes
-                + gadgets.filter.estimate_sample_bytes()
-                + gadgets.compaction.get_size_bytes()
-        });
-        ROW_TABLE_BIT_COUNT * plane_size_bytes + filter_bytes + self.ranking.get_size_bytes()
-    }
-
-    fn read_rows(&self, builder: &mut Builder) -> RowTables {
-        RowTables::new(
-            builder,
-            self.dimensions.shape.row_count,
-            self.bit_count,
-            None,
-        )
+        let row_bytes = self.rows.count_table_bits() * self.rows.row_count.div_ceil(8);
+        (self.filter.as_ref()).map_or(row_bytes, RowFilter::estimate_size_bytes)
+            + self.ranking.get_size_bytes()
     }
 }
 
@@ -154,18 +134,19 @@ impl PreparedStages {
         }
     }
 
+    /// Publishes the bytes `[byte][row]` of stored `keys`, in the last stage before the selection.
+    pub fn publish_keys(&self, builder: &mut Builder, keys: NodeId) {
+        self.gadgets.rows.get_keys().publish_keys(builder, keys);
+    }
+
     /// Keeps the variables of the preparation, in a stage before [`PreparedStep::Convert`].
     pub fn retain_tables(&self, builder: &mut Builder) {
         let gadgets = &self.gadgets;
-        (gadgets.read_rows(&mut Builder::new(Field::Binary))).retain_variables(builder);
-        gadgets.ranking.retain_tables(builder);
-        if let Some(FilterGadgets {
-            filter, compaction, ..
-        }) = &gadgets.filter
-        {
-            filter.retain_tables(builder);
-            compaction.retain_tables(builder);
+        match &gadgets.filter {
+            Some(filter) => filter.retain_tables(builder),
+            None => gadgets.rows.retain_tables(builder, None),
         }
+        gadgets.ranking.retain_tables(builder);
         if gadgets.dimensions.has_integer_result {
             builder.retain_variable(RESULT_MASK);
         }
@@ -192,11 +173,9 @@ impl PreparedStages {
         let mut output = read_output(outputs, || PreparedStep::Convert)?;
         let mut row_count = dimensions.shape.row_count;
         if let Some(gadgets) = &self.gadgets.filter {
-            let (setup, order) =
-                (gadgets.compaction.parse_setup(output)).ok_or(Interruption::Inconsistent)?;
-            let draws = order_draws(gadgets.draw_count, order).ok_or(Interruption::Inconsistent)?;
+            let (pivot, setup) = (gadgets.parse_order(output)).ok_or(Interruption::Inconsistent)?;
             output = read_output(outputs, || PreparedStep::CountSurvivors {
-                pivot: draws[gadgets.pivot_rank],
+                pivot,
                 setup: setup.clone(),
             })?;
             let counts = (gadgets.compaction.parse_counts(setup, output))
@@ -280,43 +259,40 @@ impl PreparedStages {
                 _,
             ) => ranking.reveal_comparisons(builder, *step, *row_count, partitions),
             (_, None) => self.shuffle_all_rows(builder),
-            (PreparedStep::Convert, Some(gadgets)) => self.order_sample(builder, gadgets),
-            (PreparedStep::CountSurvivors { pivot, setup }, Some(gadgets)) => {
-                let rows = self.gadgets.read_rows(builder);
-                let borrows = rows.read_borrows(builder);
-                let complements =
-                    rows.compute_complements(builder, &borrows, dimensions.cleared_bits);
-                let flags = gadgets
-                    .filter
-                    .flag_greater_rows(builder, &complements, *pivot);
-                gadgets.compaction.count_flags(builder, flags, setup);
-                rows.retain_borrows(builder);
-                builder.retain_variable(MASKED_SUM);
+            (PreparedStep::Convert, Some(filter)) => {
+                filter.order_sample(builder);
                 ranking.retain_tables(builder);
             }
-            (PreparedStep::ShuffleSurvivors(counts), Some(gadgets)) => {
-                let rows = self.gadgets.read_rows(builder);
-                let borrows = rows.read_borrows(builder);
-                let totals = rows.compute_planes(builder, &borrows, dimensions.cleared_bits);
-                let keys = gadgets.compaction.compact_keys(
-                    builder,
-                    &totals,
-                    dimensions.count_index_bits(),
-                    counts,
-                );
+            (PreparedStep::CountSurvivors { pivot, setup }, Some(filter)) => {
+                filter.count_survivors(builder, *pivot, setup);
+                ranking.retain_tables(builder);
+            }
+            (PreparedStep::ShuffleSurvivors(counts), Some(filter)) => {
+                let keys = filter.compact_keys(builder, (dimensions.count_index_bits(), 0), counts);
                 ranking.shuffle_keys(builder, keys);
             }
         }
     }
 
     fn prepare_tables(&self, builder: &mut Builder) {
-        let PreparedGadgets {
-            dimensions,
-            bit_count,
-            filter,
-            ranking,
-            ..
-        } = &self.gadgets;
+        let gadgets = &self.gadgets;
+        let mask_bits = match gadgets.rows.form {
+            RowForm::Totals(_) => self.prepare_conversion_mask(builder),
+            RowForm::Keys => Vec::new(),
+        };
+        gadgets.ranking.prepare_tables(builder, &self.contributors);
+        match &gadgets.filter {
+            Some(filter) => filter.prepare_tables(builder, &mask_bits),
+            None => gadgets.rows.prepare_tables(builder, &mask_bits, None),
+        }
+        if self.phase == Phase::Whole {
+            gadgets.rows.retain_published_rows(builder);
+        }
+    }
+
+    /// Returns the 62 planes of the rows' mask, and stores that of the results.
+    fn prepare_conversion_mask(&self, builder: &mut Builder) -> Vec<NodeId> {
+        let dimensions = &self.gadgets.dimensions;
         let row_count = dimensions.shape.row_count;
         let summands = self.get_mask().read_summands(builder);
         let planes = reduce_summands(builder, summands);
@@ -328,12 +304,6 @@ impl PreparedStages {
                         .map(|&plane| builder.gather_strided(plane, start, &[(count, 1)])),
                 )
             });
-        RowTables::new(builder, row_count, *bit_count, Some(&mask_bits));
-        ranking.prepare_tables(builder, &self.contributors);
-        if let Some(gadgets) = filter {
-            gadgets.filter.prepare_tables(builder, &mask_bits);
-            gadgets.compaction.prepare_tables(builder);
-        }
         if dimensions.has_integer_result {
             // Bit 61 has the weight 1 modulo the prime.
             let zero = builder.create_constant(0, dimensions.count_results());
@@ -349,35 +319,14 @@ impl PreparedStages {
             let mask = builder.concatenate_values(&Vec::from_iter(columns));
             builder.store_variable(RESULT_MASK, mask);
         }
-        if self.phase == Phase::Whole {
-            builder.retain_variable(MASKED_SUM);
-        }
-    }
-
-    /// The rows' borrows have the four rounds of the sample.
-    fn order_sample(&self, builder: &mut Builder, gadgets: &FilterGadgets) {
-        let rows = self.gadgets.read_rows(builder);
-        let borrows = rows.publish_borrows(builder, 4);
-        rows.store_borrows(builder, &borrows);
-        builder.retain_variable(MASKED_SUM);
-        gadgets.compaction.reveal_setup(builder);
-        gadgets.compaction.retain_tables(builder);
-        gadgets
-            .filter
-            .reveal_order(builder, self.gadgets.dimensions.cleared_bits);
-        self.gadgets.ranking.retain_tables(builder);
+        mask_bits
     }
 
     fn shuffle_all_rows(&self, builder: &mut Builder) {
-        let rows = self.gadgets.read_rows(builder);
-        let borrows = rows.publish_borrows(builder, 3);
-        let totals: Vec<NodeId> =
-            rows.compute_planes(builder, &borrows, self.gadgets.dimensions.cleared_bits);
-        let planes =
-            self.gadgets
-                .dimensions
-                .pack_keys(builder, &totals, self.gadgets.counts.capacity);
+        let gadgets = &self.gadgets;
+        let totals = gadgets.rows.compute_planes(builder, false);
+        let planes = (gadgets.dimensions).pack_keys(builder, &totals, gadgets.counts.capacity);
         let keys = builder.concatenate_values(&planes);
-        self.gadgets.ranking.shuffle_keys(builder, keys);
+        gadgets.ranking.shuffle_keys(builder, keys);
     }
 }

@@ -12,9 +12,9 @@ const RETRY_PROBABILITY: f64 = 5e-7;
 const SLOW_SHUFFLE_PROBABILITY: f64 = 0.05;
 
 /// A block of the rows costs a draw as many prepared bits as `2^BLOCK_BIT_COUNT` offsets.
-const BLOCK_BIT_COUNT: usize = 8;
+pub(in crate::report::filter_first) const BLOCK_BIT_COUNT: usize = 8;
 
-const SAMPLE_SIZES: [usize; 17] = [
+pub(in crate::report::filter_first) const SAMPLE_SIZES: [usize; 17] = [
     32, 48, 64, 96, 128, 160, 192, 256, 320, 384, 512, 640, 768, 1024, 1536, 2048, 3072,
 ];
 
@@ -24,6 +24,13 @@ const DRAW_COST: usize = 700;
 const FILTERED_ROW_COST: usize = 55;
 /// The four rounds of the filter, the count and the compaction.
 const FILTER_ROUNDS_COST: usize = 400_000;
+
+/// Returns the cost of the draws of `sample` and of their pairs.
+pub(in crate::report::filter_first) fn estimate_sample_cost(sample: Sample) -> usize {
+    let index_bit_count = sample.get_block_size() + (sample.get_block_count() << BLOCK_BIT_COUNT);
+    count_pairs(sample.draw_count) * PAIR_COST
+        + sample.draw_count * (DRAW_COST + index_bit_count / 8)
+}
 
 /// How the greatest rows are found.
 #[derive(Clone, Copy, Debug)]
@@ -69,12 +76,7 @@ impl PreparedShape {
 
     fn estimate_cost(&self, row_count: usize) -> usize {
         let filter_cost = self.filter.map_or(0, |(sample, _)| {
-            let index_bit_count =
-                sample.get_block_size() + (sample.get_block_count() << BLOCK_BIT_COUNT);
-            count_pairs(sample.draw_count) * PAIR_COST
-                + sample.draw_count * (DRAW_COST + index_bit_count / 8)
-                + row_count * FILTERED_ROW_COST
-                + FILTER_ROUNDS_COST
+            estimate_sample_cost(sample) + row_count * FILTERED_ROW_COST + FILTER_ROUNDS_COST
         });
         let SurvivorCounts {
             typical, capacity, ..

@@ -72,6 +72,11 @@ impl PreparedCompaction {
         self.counter.reveal_setup(builder);
     }
 
+    /// Returns the sizes of the outputs of [`Self::reveal_setup`] and of [`Self::count_flags`].
+    pub fn get_output_sizes_bytes(&self) -> [usize; 2] {
+        [self.counter.get_setup_size_bytes(), 2 * self.counter.length]
+    }
+
     /// Parses the result of [`Self::reveal_setup`] at the start of `output`, and returns the rest too.
     pub fn parse_setup<'a>(&self, output: &'a [u8]) -> Option<(CountSetup, &'a [u8])> {
         let (setup, rest) = output.split_at_checked(self.counter.get_setup_size_bytes())?;
@@ -98,14 +103,14 @@ impl PreparedCompaction {
     }
 
     /// Returns the flagged keys `[byte][row]` in layer 2 of the stage after [`Self::count_flags`]. A key is
-    /// the bit planes `totals` above `index_bit_count` bits of the complemented row index.
+    /// the bit planes `totals` above `index_bit_count` bits of the complemented row index, which starts at `first_index`.
     ///
     /// The total of `counts` must be from 1 to the capacity. If a group overflows, the check fails.
     pub fn compact_keys(
         &self,
         builder: &mut Builder,
         totals: &[NodeId],
-        index_bit_count: usize,
+        (index_bit_count, first_index): (usize, usize),
         counts: &MaskedCounts,
     ) -> NodeId {
         let FlagCounter {
@@ -127,6 +132,7 @@ impl PreparedCompaction {
                 .map(|&plane| builder.gather_list(plane, order.clone())))
             .collect(),
             index_bit_count,
+            first_index: first_index as u32,
             counts,
             group_size,
             order,
@@ -236,6 +242,7 @@ struct GroupedRows<'a> {
     /// The bit planes, in the public order.
     totals: Vec<NodeId>,
     index_bit_count: usize,
+    first_index: u32,
     counts: &'a MaskedCounts,
     group_size: usize,
     order: Arc<[u32]>,
@@ -260,7 +267,7 @@ impl GroupedRows<'_> {
             match bit.checked_sub(self.index_bit_count) {
                 None => builder.create_literal(
                     rows.iter()
-                        .map(move |row| (!row >> bit & 1) as u8)
+                        .map(move |row| (!(self.first_index + row) >> bit & 1) as u8)
                         .collect(),
                 ),
                 Some(bit) if bit < self.totals.len() => {

@@ -40,7 +40,7 @@ pub(super) struct FlagCounter {
 }
 
 /// The public randomness of a count.
-#[derive(Clone)]
+#[derive(Clone, Default)]
 pub(in crate::report) struct CountSetup {
     /// The draw of each boundary.
     draws: Vec<u32>,
@@ -58,7 +58,7 @@ pub(in crate::report) struct MaskedCounts {
 impl MaskedCounts {
     /// Returns the number of flags, modulo [`GROUP_ORDER`].
     pub fn get_total(&self) -> usize {
-        self.get_boundary(usize::MAX).1
+        self.exponents.last().map_or(0, |&exponent| exponent.into())
     }
 
     /// Returns the draw and the exponent of `boundary`, or of the last one if it is past the end.

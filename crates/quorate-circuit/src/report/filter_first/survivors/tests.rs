@@ -134,7 +134,7 @@ impl Run {
             (0..PRIME_BIT_COUNT).map(|bit| builder.read_input(TOTALS, bit * stride, row_count)),
         );
         self.compaction
-            .compact_keys(builder, &totals, self.index_bit_count, counts)
+            .compact_keys(builder, &totals, (self.index_bit_count, 0), counts)
     }
 
     /// Returns the occupied cells.
