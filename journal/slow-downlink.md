@@ -21,7 +21,7 @@ Those runs are single ones of a development build, with priority on a host that 
 
 A pacing gain of 1.25 hardly raises the rate, because the rate is a lower bound: a run of five ranges is divided by its duration plus its delay, which shows 83% of the pace.
 
-## Changes
+## First attempt: a window for the fetches
 
 | change | wait, s | slowest submission, s |
 | --- | --- | --- |
@@ -32,10 +32,31 @@ A pacing gain of 1.25 hardly raises the rate, because the rate is a lower bound:
 After the second change the link carried 970 kB in the first second, against 165 to 430 before. A relay that still answers within a second now keeps its uploads:
 after three retransmissions the model's link carries 12.3 copies of 12 inputs, where it carried 13.2.
 
+## Second attempt: one rate limit for all bulk data
+
+On separate machines, four schedules in turn then took **12.2, 18.6, 13.9 and 16.5 s**. The window had limited one of five ways to fill the link. After an hour's jobs the party also grants 330 spare copies,
+and fetches 30 results, 30 snapshots and its repairs, each under a window of its own. That started a collapse, which lasted into the next submissions:
+
+1. Heartbeats waited for up to 4 s, and the party heard 0 to 3 of its 10 peers.
+2. By its own view the quorum then needed it. It joined 18 committees, and queued 30 to 60 MB per second on its uplink.
+3. Its peers stopped hearing it, lost their connections, and sent to it through relays.
+
+So the fetcher's window is deleted. The party announces a rate to each peer in its keepalives, and the peer's send queue holds all bulk data to it, whichever component has sent it. A reservation is the same hold at a rate of 0.
+Pacing in the queue, and not by `SO_MAX_PACING_RATE`, keeps the priorities and the cancellations, and makes small packets at any MTU.
+
+| version | waits on separate machines, s |
+| --- | --- |
+| before (`4a50ba3c`, five schedules) | 16.3, 19.8, 28.0, 18.0, 15.9 |
+| the fetcher's window, and the pacing gain | 12.2, 18.6, 13.9, 16.5 |
+| the rate limit, which ends 20 s after the last queue; a slow party believes its peers' reports | 14.7, 16.5, 12.6, 12.5 |
+
+**The limit worked so well that it removed its own evidence.** With it the downlink had no queue, so it expired after 20 s, which in both slow runs was just before the submissions.
+The party then joined 11 and 30 committees at once. I had rejected a lasting limit for fear of false alarms, and that was wrong: it now lasts until over 25 Mbit/s arrive, or for 2 hours.
+An upload's fast sample does not end it, because the machines' shaper passes a burst. The same rate limits what the party sends, besides its uploads.
+
 | not built | reason |
 | --- | --- |
 | A slow party prepares nothing. | With an idle hour it can prepare all jobs, which the quorum needs once four others fail. |
-| A party stays slow until it has proven the contrary. | A lack of CPU time also looks slow, and a traffic shaper's burst looks fast. The queue that its own fetches cause is evidence that renews itself. |
-| A window of the measured rate times a fixed duration | It cannot grow if its two sources are further away than that duration, so a healed link would stay slow. |
+| The receiver reads its sockets slowly. | It needs no message, but Linux does not shrink a window that it has advertised, and data that a client waits for would queue behind the rest. |
 | Uploads to two or three relays at once, each with its own window | It needs no detection of late relays, but gives up the order of the inputs. |
 | Batching the control messages to a reserved link | About 700 packets per second arrive, whose acknowledgements take 2.5% of the uplink. Delaying them costs the last input as much as it saves. |
