@@ -175,3 +175,8 @@ Does the gain hold there, over five schedules in turn, and what delays the last 
 ## Question for separate machines: a hundred parties without their own remedies
 
 The profile showed [what collapses](many-jobs-at-a-hundred.md). With those causes removed, do 30 jobs end, with all parties and with 33 down, and what is the limit then? That needs the 101 machines again.
+
+## Question for separate machines: prepared chunks, and the lasting rate limit
+
+One host cannot time 5,000,000 rows, because its parties share the cores that a job now uses. And only these machines showed the slow party's collapse. So on the 12 machines:
+what do five schedules take with the lasting limit, and what does the long list take with and without lead time?
