@@ -120,9 +120,10 @@ impl InputRecord {
         Some(&self.terms.as_ref()?.value)
     }
 
-    /// Returns whether any terms are signed by `bank` for this input to `job`, and approve no other program.
+    /// Returns whether any terms are those of `bank` for this input to `job`, and approve no other program. It does not
+    /// verify their signature.
     /// The input has proven only the ranges of that job's program.
-    pub fn has_valid_terms(&self, roster: &Roster, job: &JobInstance, bank: BankId) -> bool {
+    pub fn has_own_terms(&self, roster: &Roster, job: &JobInstance, bank: BankId) -> bool {
         self.terms.as_ref().is_none_or(|signed| {
             let (terms, specification) = (&signed.value, job.get_specification());
             let is_own_program =
@@ -132,7 +133,6 @@ impl InputRecord {
                 && terms.rows.map(|rows| rows.list) == specification.counterparties
                 && terms.policy.programs.iter().all(is_own_program)
                 && self.has_valid_late_terms(job)
-                && signed.verify_signature(roster).is_ok()
         })
     }
 

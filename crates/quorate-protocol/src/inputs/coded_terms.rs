@@ -1,6 +1,6 @@
 //! Joins the stored piece of a coded input with its header, and opens them as the term of a sum.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -12,10 +12,15 @@ use quorate_types::ids::Digest;
 use super::{Consumer, InputOutput, InputRequest};
 use crate::context::Context;
 
+/// A new input is added to its sum within this many further ones.
+const MAX_KEPT_HEADER_COUNT: usize = 512;
+
 pub(super) struct CodedTerms {
     pub party: Arc<CodedParty>,
     /// By header, the requests that wait for it, each with the name and the content of the piece.
     loads: BTreeMap<Digest, Vec<(InputRequest, Digest, Bytes)>>,
+    /// The headers that were decoded last, and have not been used.
+    kept_headers: VecDeque<(Digest, Bytes)>,
 }
 
 impl CodedTerms {
@@ -23,7 +28,14 @@ impl CodedTerms {
         Self {
             party,
             loads: BTreeMap::new(),
+            kept_headers: VecDeque::new(),
         }
+    }
+
+    /// Saves the second read of a header that has just been decoded.
+    pub(super) fn keep_header(&mut self, digest: Digest, header: Bytes) {
+        self.kept_headers.push_front((digest, header));
+        self.kept_headers.truncate(MAX_KEPT_HEADER_COUNT);
     }
 
     /// Reads `header`, which is too large to keep for every input.
@@ -34,8 +46,13 @@ impl CodedTerms {
         header: Digest,
         load: (InputRequest, Digest, Bytes),
     ) {
-        content.load_blob(context, header, load.0.priority);
+        let priority = load.0.priority;
         self.loads.entry(header).or_default().push(load);
+        let index = (self.kept_headers.iter()).position(|(digest, _)| *digest == header);
+        match index.and_then(|index| self.kept_headers.remove(index)) {
+            Some((_, data)) => self.handle_blob(context, header, &data),
+            None => content.load_blob(context, header, priority),
+        }
     }
 
     /// Drops the requests that `is_kept` rejects, given their header.

@@ -163,6 +163,9 @@ impl InputStore for DealtInputs {
         self.terms.handle_blob(context, digest, data);
         // The parts are cached, so a read that faulty memory has corrupted is repeated.
         if content.has_unknown_shares(digest) && Digest::from_bytes(data) == digest {
+            if CodedInput::is_coded(data) {
+                self.terms.keep_header(digest, data.clone());
+            }
             return self.decode_header(context, content, digest, data);
         }
         for (id, part, _) in Vec::from_iter(self.iter_owned_parts(digest)) {

@@ -428,6 +428,9 @@ impl Components {
                     (self.service.get_uploads_mut()).forward_copies(context, resources, &id, copies)
                 }
                 ServiceOutput::Response(requester, body) => requester.send_response(context, body),
+                ServiceOutput::Receipts(responses) => {
+                    return self.service.receipts.send_receipts(context, responses);
+                }
                 ServiceOutput::FlagSharesComputed => return,
                 ServiceOutput::RelayedRequest(requester, body) => {
                     return self.handle_request(context, requester, body);

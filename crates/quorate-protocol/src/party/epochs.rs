@@ -75,7 +75,13 @@ impl Components {
             reductions.discard_share(item);
         }
         if let Some(dealt) = reductions.dealt.as_mut().filter(|_| output.has_sums()) {
-            return dealt.handle_resharing_output(context, output);
+            // There is an output with pieces for each party, and no step follows it.
+            let has_next_step = !matches!(output, ResharingOutput::Pieces(..));
+            dealt.handle_resharing_output(context, output);
+            if has_next_step {
+                self.resources.advance_dealt_sums(context);
+            }
+            return;
         }
         match (output, &mut self.target) {
             (ResharingOutput::Dealing(item, dealing), _) => {

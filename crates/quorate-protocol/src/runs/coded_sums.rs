@@ -99,6 +99,12 @@ impl Resources {
         }
     }
 
+    /// Takes the steps of the dealt sums that a task has made possible, ahead of the next tick.
+    pub(crate) fn advance_dealt_sums(&mut self, context: &mut Context) {
+        let (reductions, mut sources, directory) = self.borrow_reductions();
+        reductions.advance_dealt_sums(context, &mut sources, directory);
+    }
+
     /// Starts the task that turns `term` into a sum of its own.
     pub(super) fn sum_single_input(context: &mut Context, term: CodedTerm) {
         context.outbox.spawn_task(u64::MAX, move || {

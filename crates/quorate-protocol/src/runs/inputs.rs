@@ -127,7 +127,8 @@ impl Resources {
             ),
             InputOutput::Range(id, range, output) => {
                 self.reductions
-                    .handle_computed(context, (id, range), output)
+                    .handle_computed(context, (id, range), output);
+                self.advance_dealt_sums(context);
             }
             InputOutput::AppliedTerm(Some(load)) => sums.finish_load(context, &mut sources, load),
             output => sources

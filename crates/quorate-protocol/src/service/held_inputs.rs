@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use quorate_api::job_id::JobId;
 use quorate_api::plan::BundleId;
-use quorate_types::ids::Digest;
+use quorate_types::ids::{BankId, Digest};
 
 use crate::context::Context;
 use crate::inventory::{InputState, get_input_state};
@@ -25,31 +25,33 @@ fn expedite_input(
     get_input_state(resources, bundle)
 }
 
-/// The inputs that commit requests wait for, by job and header.
+/// The inputs that commit requests wait for, by slot and header.
 #[derive(Default)]
-pub(super) struct AwaitedInputs(BTreeMap<(JobId, Digest), (BundleId, InputState)>);
+pub(super) struct AwaitedInputs(BTreeMap<(JobId, BankId, Digest), (BundleId, InputState)>);
 
 impl AwaitedInputs {
-    /// Returns the state of `bundle`. Unless it is held or released, the job `id` is advanced when that changes.
+    /// Returns the state of `bundle`. Unless it is held or released, the slot of `bank` in the job `id` is served when that changes.
     pub(super) fn watch_bundle(
         &mut self,
         context: &mut Context,
         resources: &mut Resources,
-        id: &JobId,
+        (id, bank): (&JobId, BankId),
         bundle: &BundleId,
     ) -> InputState {
         let state = expedite_input(context, resources, bundle);
         if !matches!(state, InputState::Held | InputState::Released) {
-            let key = (id.clone(), bundle.header.digest);
+            let key = (id.clone(), bank, bundle.header.digest);
             self.0.entry(key).or_insert((bundle.clone(), state));
         }
         state
     }
 
     pub(super) fn handle_tick(&mut self, context: &mut Context, resources: &mut Resources) {
-        self.0.retain(|(id, _), (bundle, state)| {
+        self.0.retain(|(id, bank, _), (bundle, state)| {
             let has_changed = expedite_input(context, resources, bundle) != *state;
-            (resources.directory).mark_changed(has_changed.then(|| id.clone()));
+            if has_changed {
+                resources.directory.mark_slot_changed(id.clone(), *bank);
+            }
             !has_changed
         });
     }

@@ -6,19 +6,19 @@ use bytes::Bytes;
 use quorate_agreement::register::ProposeError;
 use quorate_api::job_id::JobId;
 use quorate_api::limits::{MAX_BUNDLE_PART_COUNT, MAX_SUBMISSION_COUNT};
-use quorate_api::plan::InputRecord;
-use quorate_api::plan::is_earlier_tag;
+use quorate_api::plan::{InputRecord, SlotValue, is_earlier_tag};
 use quorate_api::refusal::Refusal;
 use quorate_api::request::{InputProposal, RequestBody, ResponseBody};
-use quorate_api::statement::{InputSaved, SlotProposed, sign_statement};
+use quorate_api::statement::SlotProposed;
 use quorate_engine::decided_plan::{Certainty, ProposalState};
-use quorate_types::identity::{Identity, Signature};
+use quorate_types::identity::Signature;
 use quorate_types::ids::{BankId, MemberId, encode_value};
 use quorate_types::roster::Roster;
 use quorate_types::time::Timestamp;
 
 use super::held_inputs::AwaitedInputs;
 use super::reads::{Outcome, get_bank};
+use super::receipts::UnsignedReceipt;
 use super::upload::{BundleState, Uploads};
 use crate::context::Context;
 use crate::directory::{CarriedInputs, Directory, Job, JobRegister, JobRegisters};
@@ -30,13 +30,17 @@ const MAX_INPUT_TIME_LEAD: Duration = Duration::from_secs(5);
 /// How far it may be behind. It includes the queues of a slow link and of a busy party.
 const MAX_COMMIT_DELAY: Duration = Duration::from_secs(30);
 
-/// Answers once the register at `position` of the member's slot is decided and this party holds the
+/// Sets `receipt` once the register at `position` of the member's slot is decided and this party holds the
 /// input. The answers `InputMissing` and `InputHeld` leave the request pending. A request that `is_relayed` has
 /// passed [`verify_commit_request`].
 pub(super) fn commit_input(
     context: &mut Context,
     resources: &mut Resources,
-    (identity, awaited_inputs, uploads): (&Identity, &mut AwaitedInputs, &Uploads),
+    (receipt, awaited_inputs, uploads): (
+        &mut Option<UnsignedReceipt>,
+        &mut AwaitedInputs,
+        &Uploads,
+    ),
     (id, member, position): (&JobId, MemberId, u32),
     (proposal, bank_signature, is_relayed): (&InputProposal, Signature, bool),
     is_started: &mut bool,
@@ -75,7 +79,7 @@ pub(super) fn commit_input(
             // The previous epoch runs such a job with its own shares.
             let holding = match directory.find_inherited_plan(job) {
                 Some(_) => InputState::Held,
-                None => awaited_inputs.watch_bundle(context, resources, id, &record.bundle),
+                None => awaited_inputs.watch_bundle(context, resources, (id, bank), &record.bundle),
             };
             match holding {
                 InputState::Held | InputState::Released => {}
@@ -85,14 +89,13 @@ pub(super) fn commit_input(
                     return Ok(Some(ResponseBody::InputMissing));
                 }
             }
-            let statement = InputSaved {
+            *receipt = Some(UnsignedReceipt {
                 job: digest,
                 bank,
                 revision,
-                record: &record,
-            };
-            let signature = sign_statement(resources.directory.get_roster(), identity, &statement);
-            return Ok(Some(ResponseBody::InputSaved(record, signature)));
+                record,
+            });
+            return Ok(None);
         }
         ProposalState::Superseded => return Ok(Some(ResponseBody::Superseded)),
         ProposalState::Premature => return Ok(None),
@@ -147,7 +150,7 @@ pub(super) fn commit_input(
     )
 }
 
-/// Verifies the bank's signature if `body` is a proposal of `member`. The task that verifies a relayed request
+/// Verifies the bank's signatures if `body` is a proposal of `member`. The task that verifies a relayed request
 /// calls it, which spares the event loop all but a gateway's share of the verifications.
 pub(super) fn verify_commit_request(
     roster: &Roster,
@@ -178,11 +181,17 @@ fn verify_proposal(
     statement: &SlotProposed,
     signature: &Signature,
 ) -> Result<(), Refusal> {
-    let cause = "the proposal has no valid signature of the bank";
-    (statement
-        .is_signed_by(roster, bank, signature)
-        .then_some(()))
-    .ok_or_else(|| Refusal::InvalidRequest(cause.to_owned()))
+    let has_signed_terms = |record: &InputRecord| {
+        (record.terms.as_ref()).is_none_or(|terms| terms.verify_signature(roster).is_ok())
+    };
+    let cause = match statement.value {
+        _ if !statement.is_signed_by(roster, bank, signature) => {
+            "the proposal has no valid signature of the bank"
+        }
+        SlotValue::Fresh(record) if !has_signed_terms(record) => "the terms are not validly signed",
+        _ => return Ok(()),
+    };
+    Err(Refusal::InvalidRequest(cause.to_owned()))
 }
 
 /// Adds this party's receipt for the input `record`, whose encoded slot value is `value`.
@@ -284,7 +293,7 @@ fn check_proposal(
         InputProposal::Input(record) if record.bundle.parts.len() > MAX_BUNDLE_PART_COUNT => {
             Err("the input has too many parts")
         }
-        InputProposal::Input(record) if !record.has_valid_terms(roster, &job.instance, bank) => {
+        InputProposal::Input(record) if !record.has_own_terms(roster, &job.instance, bank) => {
             Err("the terms are not those of this input")
         }
         _ => Ok(()),

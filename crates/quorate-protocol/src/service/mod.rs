@@ -11,6 +11,7 @@ mod listing;
 mod pending;
 mod proposals;
 mod reads;
+mod receipts;
 mod relay;
 mod release;
 mod status;
@@ -50,6 +51,7 @@ use self::reads::{
     Outcome, inspect_late_slot, load_content, read_definition, read_occurrence, read_slot,
     send_chunks,
 };
+use self::receipts::ReceiptSigner;
 pub(crate) use self::relay::RelayMessage;
 use self::relay::{Relay, forward_request};
 use self::release::Releases;
@@ -69,6 +71,7 @@ pub enum ServiceOutput {
     /// The copies of an upload that this party forwards, unless it is malformed.
     Copies(TransferId, Option<Vec<bytes::Bytes>>),
     Response(Requester, ResponseBody),
+    Receipts(Vec<(Requester, ResponseBody)>),
     RelayedRequest(Requester, RequestBody),
     FlagSharesComputed,
 }
@@ -76,7 +79,7 @@ pub enum ServiceOutput {
 /// The client-facing state of one party.
 pub(crate) struct Service {
     pub flag_keys: FlagKeys,
-    identity: Arc<Identity>,
+    pub receipts: ReceiptSigner,
     requests: PendingRequests,
     page_requests: PageRequests,
     relay: Relay,
@@ -100,17 +103,17 @@ impl Service {
         let first_roster = Arc::new(Roster::clone(&roster));
         Self {
             flag_keys: FlagKeys::new(party, first_roster, identity.clone(), random.fork_source()),
+            receipts: ReceiptSigner::new(roster.clone(), identity.clone()),
             requests: PendingRequests::default(),
             page_requests: PageRequests::default(),
             relay: Relay::new(party, roster.clone(), identity.clone()),
             uploads: Uploads::new(party, roster, identity.clone()),
             awaited_inputs: AwaitedInputs::default(),
-            releases: Releases::new(identity.clone(), random),
+            releases: Releases::new(identity, random),
             downloaded_blobs: BlobCache::default(),
             reservations: Reservations::default(),
             host: HostStatus::default(),
             tracer: Tracer::default(),
-            identity,
         }
     }
 
@@ -530,9 +533,15 @@ impl Service {
                 ..
             } => {
                 let register = (&*id, member, *position);
-                let state = (&*self.identity, &mut self.awaited_inputs, &self.uploads);
+                let mut receipt = None;
+                let state = (&mut receipt, &mut self.awaited_inputs, &self.uploads);
                 let proposal = (&**proposal, *signature, requester.origin.relay.is_some());
-                match commit_input(context, resources, state, register, proposal, is_started) {
+                let outcome =
+                    commit_input(context, resources, state, register, proposal, is_started);
+                if let Some(receipt) = receipt {
+                    return self.receipts.queue_receipt(context, requester, receipt);
+                }
+                match outcome {
                     Ok(Some(body @ (ResponseBody::InputMissing | ResponseBody::InputHeld))) => {
                         if *reports_holding {
                             send_interim_response(context, body);
