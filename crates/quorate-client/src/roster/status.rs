@@ -282,6 +282,18 @@ impl ChangeSummary {
             ));
         }
 
+        let [old_slack, new_slack] =
+            [old, new].map(|side| side.party_count - side.get_quorum_size());
+        if new_slack < old_slack {
+            let effect = match new_slack {
+                0 => ", so that any absent party pauses all jobs and blocks further changes",
+                _ => "",
+            };
+            changes.push(format!(
+                "lower the slack from {old_slack} to {new_slack}{effect}"
+            ));
+        }
+
         let was_bank = |name: &&String| {
             parent
                 .find_by_name(name)

@@ -200,7 +200,7 @@ impl Directory {
         })
     }
 
-    /// Returns whether the amendment in `value` is signed, and the occurrences that it declares missed have
+    /// Returns whether the creator of the series has signed the amendment in `value`, and the occurrences that it declares missed have
     /// ended by the wall time `now`. `value` belongs to the chain of `id`.
     pub(super) fn verify_chain_value(&self, id: &JobId, value: &[u8], now: Timestamp) -> bool {
         let has_ended = |last: Option<u32>| {
@@ -209,8 +209,10 @@ impl Directory {
                 last < definition.value.find_occurrence(now)
             })
         };
-        let is_signed =
-            |amendment: &AmendmentProposal| self.verify_definition(id, &amendment.definition);
+        let is_signed = |AmendmentProposal { definition, .. }: &AmendmentProposal| {
+            (self.get_definition(id)).is_some_and(|first| first.signer == definition.signer)
+                && self.verify_definition(id, definition)
+        };
         let Some((value, roster_version)) = split_version(value) else {
             return false;
         };

@@ -6,7 +6,7 @@ use quorate_client::{AmendmentOptions, Series};
 use quorate_types::roster::RosterChange;
 use quorate_types::signed::Signed;
 
-use super::claimed_values::{Claim, forge_claim};
+use super::claimed_values::{AMENDMENT_INDEX, Claim, forge_claim};
 use super::roster_changes::count_decisions;
 use super::single_witness::{apply_change, assert_quorum_recovers};
 use super::*;
@@ -126,6 +126,48 @@ async fn an_amendment_makes_a_series_of_release_0_4_0_require_signatures() {
     amendment.await.unwrap();
     let job = &wait_for_occurrence(cluster, &series, 2).await;
     assert_slot_stays_empty((cluster, job), Claim::Decision, SlotValue::Fresh).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_claimed_amendment_counts_only_with_the_signature_of_the_creator() {
+    for (name, expected_deadline) in [("risk-desk", PERIOD), ("auditor", PERIOD / 2)] {
+        let cluster = &Cluster::start_default().await;
+        let auditor = quorate_types::identity::Identity::from_secret_bytes(&[1; 32]);
+        let addition = RosterChange {
+            added_clients: [("auditor".to_owned(), auditor.get_public_keys())].into(),
+            ..RosterChange::default()
+        };
+        let roster = apply_change(cluster, addition).await;
+        let series = cluster.create_job(&build_series()).await.unwrap();
+        let mut definition = series.instance.definition.value.clone();
+        definition.specification.deadline = PERIOD;
+        let identity = if name == "auditor" {
+            &auditor
+        } else {
+            &*cluster.identities[4]
+        };
+        let signed = Signed::new(
+            &roster,
+            identity,
+            roster.find_by_name(name).unwrap(),
+            definition,
+        );
+        let (amendment_variant, table_count) = (1u8, 0u8);
+        let value = (amendment_variant, signed, table_count);
+        forge_needed_claim(
+            cluster,
+            Claim::Decision,
+            ("jhourly@2", AMENDMENT_INDEX),
+            value,
+        )
+        .await;
+        let job = wait_for_occurrence(cluster, &series, 2).await;
+        assert_eq!(
+            job.instance.get_specification().deadline,
+            expected_deadline,
+            "{name}"
+        );
+    }
 }
 
 #[tokio::test(start_paused = true)]

@@ -10,7 +10,7 @@ use crate::series::{PERIOD, wait_for_occurrence};
 
 const VOTE_RECORD: u8 = 2;
 pub(super) const FIRST_INDEX: [u8; 4] = [0; 4];
-const AMENDMENT_INDEX: [u8; 4] = [4, 0, 0, 0];
+pub(super) const AMENDMENT_INDEX: [u8; 4] = [4, 0, 0, 0];
 const FIRST_BALLOT: (u32, u64) = (0, 0);
 
 /// How the forger states a value.

@@ -291,3 +291,20 @@ async fn a_submission_recognizes_its_input_after_a_concurrent_key_rotation() {
     cluster.banks[4].get_roster_status(deadline).await.unwrap();
     submission.await.unwrap();
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_proposal_says_that_it_leaves_no_slack() {
+    let cluster = &Cluster::start_default().await;
+    let change = RosterChange {
+        removed_members: ["bank-04".to_owned()].into(),
+        ..RosterChange::default()
+    };
+    let (bank, deadline) = (&cluster.banks[0], cluster.get_deadline());
+    bank.propose_roster_change(&change, deadline).await.unwrap();
+    let status = bank.get_roster_status(deadline).await.unwrap();
+    let changes = status.pending[0].summary.changes.join("; ");
+    assert!(
+        changes.contains("lower the slack from 1 to 0, so that"),
+        "{changes}"
+    );
+}
