@@ -17,7 +17,7 @@ use crate::{
 const STALL_TIMEOUT: Duration = Duration::from_secs(30);
 /// A trial fails if its jobs open no value for this long, before any has finished.
 const PROGRESS_TIMEOUT: Duration = Duration::from_secs(60);
-/// It also fails if none has finished this long after the first one began.
+/// It also fails if none has finished this long after the first one began or failed. A job also fails if no input can be saved.
 const FIRST_RESULT_TIMEOUT: Duration = Duration::from_mins(15);
 /// A party that starts no further job votes after this long, even if jobs still run. A job that only some parties
 /// have started cannot end, and the restart takes most of the remaining pause.
@@ -53,6 +53,8 @@ pub struct PartyCondition {
     pub has_finished_job: bool,
     /// Whether this process has stopped an attempt of a job for inconsistent values.
     pub has_stopped_attempt: bool,
+    /// The number of retained jobs that have failed. Only needed during a trial.
+    pub failed_job_count: usize,
     /// The size of the values that this process has opened.
     pub opened_bytes: u64,
 }
@@ -113,6 +115,9 @@ pub struct Coordinator {
     ready_since: Option<Timestamp>,
     stalled_since: Option<Timestamp>,
     pending_result: Option<PendingResult>,
+    /// [`PartyCondition::failed_job_count`] at the last tick, if the party was ready.
+    failed_job_count: Option<usize>,
+    has_failed_job: bool,
     /// Whether all peers need the report, or all their reports are needed.
     is_round_due: bool,
     round_started_at: Timestamp,
@@ -146,6 +151,8 @@ impl Coordinator {
             ready_since: None,
             stalled_since: None,
             pending_result: None,
+            failed_job_count: None,
+            has_failed_job: false,
             round_started_at: Timestamp::default(),
             polled_at: Timestamp::default(),
             poll_count: 0,
@@ -350,10 +357,13 @@ impl Coordinator {
 
     /// Returns whether the jobs of this process hang or fail, although it is ready.
     fn update_pending_result(&mut self, now: Timestamp, condition: PartyCondition) -> bool {
-        let (opened_bytes, has_job) = (
-            condition.opened_bytes,
-            condition.has_running_job || condition.has_stopped_attempt,
-        );
+        let (opened_bytes, count) = (condition.opened_bytes, condition.failed_job_count);
+        self.has_failed_job |= self
+            .failed_job_count
+            .is_some_and(|previous| count > previous);
+        self.failed_job_count = condition.is_ready.then_some(count);
+        let is_computing = condition.has_running_job || condition.has_stopped_attempt;
+        let has_job = is_computing || self.has_failed_job;
         if !condition.is_ready || !has_job || condition.has_finished_job {
             self.pending_result = None;
             return false;
@@ -363,7 +373,7 @@ impl Coordinator {
             advanced_at: now,
             opened_bytes,
         });
-        if pending.opened_bytes != opened_bytes {
+        if pending.opened_bytes != opened_bytes || !is_computing {
             (pending.advanced_at, pending.opened_bytes) = (now, opened_bytes);
         }
         now - pending.advanced_at >= PROGRESS_TIMEOUT
@@ -407,6 +417,7 @@ impl Coordinator {
             self.stalled_since,
             self.pending_result,
         ) = (None, None, None, None);
+        (self.failed_job_count, self.has_failed_job) = (None, false);
     }
 
     fn set_record(&mut self, mut record: ReleaseRecord) {

@@ -353,6 +353,24 @@ fn a_release_whose_jobs_hang_repeat_or_fail_is_replaced_by_the_previous_one() {
 }
 
 #[test]
+fn a_trial_ends_if_a_job_fails_for_its_inputs_and_no_other_finishes() {
+    for (further_count, has_finished_job, expected) in
+        [(0, false, NEXT), (1, true, NEXT), (1, false, FIRST)]
+    {
+        let mut cluster = Cluster::new();
+        cluster.condition.failed_job_count = 3;
+        cluster.install_releases(0..4, &[FIRST, NEXT]);
+        cluster.run_for_seconds(100);
+        cluster.condition.failed_job_count += further_count;
+        cluster.run_for_seconds(890);
+        assert_eq!(cluster.list_running_releases(), [NEXT; 4]);
+        cluster.condition.has_finished_job = has_finished_job;
+        cluster.run_for_seconds(20);
+        assert_eq!(cluster.list_running_releases(), vec![expected; 4]);
+    }
+}
+
+#[test]
 fn only_more_than_t_members_can_give_up_the_slack() {
     let mut cluster = Cluster::new();
     cluster.install_releases(0..3, &[FIRST, NEXT]);

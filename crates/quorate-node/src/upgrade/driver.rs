@@ -229,7 +229,14 @@ impl UpgradeDriver {
         if let Some(party) = host.iter_parties_mut().last() {
             let statistics = party.get_statistics();
             let quorum_size = party.get_roster().get_parameters().get_quorum_size();
+            let has_trial = (self.get_report().decision.as_ref())
+                .is_some_and(|decision| decision.get_active_trial().is_some());
+            let outcomes = has_trial
+                .then(|| party.summarize_outcomes())
+                .into_iter()
+                .flatten();
             condition = PartyCondition {
+                failed_job_count: outcomes.map(|outcomes| outcomes.failure_count).sum(),
                 is_ready: statistics.is_ready
                     && !statistics.is_sealed
                     && statistics.responsive_peer_count + 1 >= quorum_size,
