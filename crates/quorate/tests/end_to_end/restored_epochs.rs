@@ -595,3 +595,18 @@ fn an_emptied_marker_still_refuses_a_second_bootstrap() {
     (consortium.run_quorate("party bootstrap --timeout 0s --config alder/party.toml"))
         .expect_error(1, "records an earlier bootstrap");
 }
+
+#[test]
+#[ignore = "second tier"]
+#[should_panic(expected = "the status names no cause")]
+fn the_status_of_a_job_names_the_approval_that_its_input_waits_for() {
+    let consortium = &mut start_with_report();
+    start_unretired_change(consortium);
+    for bank in &BANKS[..3] {
+        (consortium.run_as(bank, "input submit open input.csv")).expect_success();
+    }
+    std::thread::sleep(OBSERVATION_TIME);
+    let status = consortium.run_as(DESK, "job status open").stdout;
+    assert!(status.contains("running"), "{status}");
+    assert!(status.contains("approve"), "the status names no cause");
+}

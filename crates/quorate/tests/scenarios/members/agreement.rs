@@ -302,7 +302,7 @@ async fn a_proposal_says_that_it_leaves_no_slack() {
     let (bank, deadline) = (&cluster.banks[0], cluster.get_deadline());
     bank.propose_roster_change(&change, deadline).await.unwrap();
     let status = bank.get_roster_status(deadline).await.unwrap();
-    let changes = status.pending[0].summary.changes.join("; ");
+    let changes = status.pending_changes[0].summary.changes.join("; ");
     assert!(
         changes.contains("lower the slack from 1 to 0, so that"),
         "{changes}"
