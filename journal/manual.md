@@ -37,7 +37,7 @@ No run showed a wrong result, or a loss that the program caused. The first two e
 The threat model, deployment, operations, failover, and the design pages on registers, jobs, continuity and privacy were compared. These statements were restored or weakened again:
 
 - A party verifies only that *some* member without a party has signed a definition or an amendment. The creator's role is checked where a request arrives.
-  The resulting attack is now a row of the threat model. It follows from `verify_definition`, and has not been run.
+  An amendment now needs the signer of the first definition (`a_claimed_amendment_counts_only_with_the_signature_of_the_creator`).
 - Beyond t damaged disks, and after `accept-data-loss`, a removal needs fewer than t+1 holders.
 - A rolled-back party counts toward the limit until it has verified what it has learned. The argument for two processes needs a common peer that has kept its disk.
 - A party's identity yields what it has dealt. Message sizes depend only on the plan and the revealed comparisons.
@@ -45,7 +45,5 @@ The threat model, deployment, operations, failover, and the design pages on regi
 
 ## Remaining work
 
-- `roster propose` should state the new slack, and warn if it is 0.
 - `job status` should name the banks whose approval a job's inputs wait for. It shows `running` and no cause.
 - `roster status` ends with the current `roster fingerprint` directly below a pending change, while `roster propose` prints the pending one under the same label.
-- `verify_chain_value` could require the signer of the series' first definition.

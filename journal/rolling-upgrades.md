@@ -86,6 +86,17 @@ The first runs, with 40,000 rows at 11 parties and 4,000 at 16, missed an occurr
 
 With the real second build, 0.6.0 still passed `party check` on the data during the trial, and refused it after the first start of the final release.
 
+### By the manual
+
+A model that wrote none of the upgrade deployed 11 parties on loopback by the manual, with `deploy/install` and a shell loop for the unit's restart rule. The later release had storage format 6 and the same compiler.
+
+| step | outcome |
+| --- | --- |
+| Each bank upgrades in turn, and four parties are killed when the first one switches. | Seven were ready after 4 s, an earlier result was unchanged, and the four followed at their start. |
+| A twelfth party joins during the trial, with only the later release. | It wrote format 5, and 0.6.0 opened its store. |
+| A job finishes, and 30 s pass. | The release was final, and 0.6.0 refused the data after the next start. |
+| At 4 parties, the later release computes nothing. | The parties returned to 0.6.0 a minute after the deadline, and the job gave its result. |
+
 ## What remains
 
 1. **Freeze the client protocol**, once the uploads have settled. Until then a change to a request needs no new `CLIENT_PROTOCOL_VERSION`, because 0.6.0 is unreleased.
@@ -95,13 +106,13 @@ With the real second build, 0.6.0 still passed `party check` on the data during 
    - The chain's exchanges use the client protocol, and a party that has missed both a change and an activation needs them. So `ChainAnswer` and `RosterLink` freeze too, as do the frames of clients.
    - Add one snapshot per variant, with an exhaustive `match` so that a new variant fails the test, and a test that decodes each with an added field.
 2. **The first release that changes a stored format** must consult `get_written_version`. Today only the header of the log and of the state file follows it. Blob, result, chain and spool files have their own versions.
-3. **The unit has not run under systemd**, nor the image in a container, and nobody has upgraded a deployed cluster by the manual alone. The simulator and `chaos` have no releases.
+3. **The unit has not run under systemd**, nor the image in a container. The simulator and `chaos` have no releases.
 4. **`party check` reads only the headers** of the log and the state file. It should decode the records as a start does.
 5. **A job longer than 3 s is interrupted**, and so is one that only some parties started before their drain. A draining party should start a job that its peers run. Waiting for a natural gap first would spare it, but parties see gaps at different times, and the early ones then pause jobs twice. It needs a signed start of the drain.
 6. `upgrade status` is not in the HTTP API or in Python, which have the releases only in the cluster's status.
 7. A SIGTERM in the milliseconds between the end of the event loop and `exec` is lost, and `party.pid` is unlocked during the launch.
 8. A certificate of any epoch counts, so that a party that has missed changes can follow. Signing the current decision again in each epoch would let parties refuse those of retired keys.
-9. A release that deadlocks casts no vote, and one that saves no input has no job that could hang. Banks must go back by hand.
+9. A release that deadlocks casts no vote. Banks must go back by hand.
 
 ## Faults that reviews found
 
@@ -111,6 +122,7 @@ Two model-labelled reviews found these, and each has a test.
 | --- | --- | --- |
 | A release that finished no job became final once a fix was installed, a party that could not verify a trial took it as final, and a vote outlasted lost data. | Each condition is checked. | |
 | A release whose jobs hung or failed stayed on trial. | Before its first result, a party votes for the failure after 60 s without an opened value, or after 15 minutes. A wrong vote costs only a further switch, and the model already lets it occur at any time. | One timeout: a job of 5,000,000 rows takes over a minute, and a livelock opens values forever. |
+| A release that saved no input had no job that could hang. Real processes without a compute pool showed it. | A failed job starts the 15 minutes too. | The 60 s: a job also fails because a bank is absent. |
 | One member could activate with a slack of 0, and repeat a failed trial without end. | Those need t+1 members. A party remembers a request for a day, and acts only while a command runs. One member still suffices if the parties without the release are gone anyway. | t+1 members for every activation, which the common case of one late bank does not warrant. A minimum in each `party.toml`, which four parties could never meet with one absent. |
 | A party that joined during a trial with only that release wrote its format, and lost its store if the trial failed. So did one that had lost all its files. | Without a record, a party writes the format that it has, or else format 5. Only a bootstrap starts with the release's own. | Asking the peers first, which delays every start. Forbidding changes during a trial, which can last until the next job. |
 | A release that passed `party check` and then refused the configuration exited with status 2. The unit does not restart after that, so the third start never came. | A release on trial exits 1. | |
