@@ -434,7 +434,11 @@ impl Program {
     /// Returns whether the program can run as [`Phase::Preparation`] and [`Phase::Remainder`] with PRSS.
     pub fn has_phases(&self) -> bool {
         self.get_filtered_plan().is_some()
-            || (self.get_filter_first_report()).is_some_and(|report| !report.has_wide_keys())
+            || (self.get_filter_first_report()).is_some_and(|report| {
+                !report.has_wide_keys()
+                    && (!report.is_chunked()
+                        || filter_first::chunked::are_prepared(report.top_count, false))
+            })
     }
 
     /// Returns the length of the conversion mask, if a [`PackedMask`] can replace the dealers' bundles.

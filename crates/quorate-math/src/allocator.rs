@@ -25,6 +25,9 @@ const LIMIT_INTERVAL: Duration = Duration::from_millis(500);
 /// Small objects take part of what is resident beside the buffers, so less is not worth a release.
 const MIN_SURPLUS_BYTES: usize = 256 << 20;
 
+/// A buffer of this size fits no gap of the heap, so the free space would stay resident beside it.
+const MIN_HUGE_BUFFER_BYTES: usize = 256 << 20;
+
 /// `mi_option_purge_delay` of `mimalloc.h`, which the bindings do not name.
 const PURGE_DELAY_OPTION: libmimalloc_sys::mi_option_t = 15;
 
@@ -114,6 +117,9 @@ fn get_block_layout(layout: Layout) -> Layout {
 /// As for [`GlobalAlloc::alloc`].
 #[inline]
 unsafe fn allocate_memory(layout: Layout, is_zeroed: bool) -> *mut u8 {
+    if layout.size() >= MIN_HUGE_BUFFER_BYTES {
+        heap::release_free_space();
+    }
     let mut block = SizeClass::from_layout(layout).map_or(std::ptr::null_mut(), take_block);
     // SAFETY: the size is not zero, and a block of the class holds it.
     unsafe {

@@ -21,7 +21,9 @@ impl ReportParameters {
             TopKAlgorithm::FilterFirst => {
                 filter_first::count_dealers(threshold, is_dealt || self.has_wide_keys())
             }
-            TopKAlgorithm::ChunkedFilter => chunked::count_dealers(threshold, is_dealt),
+            TopKAlgorithm::ChunkedFilter => {
+                chunked::count_dealers(self.top_count, threshold, is_dealt)
+            }
         }
     }
 

@@ -35,7 +35,7 @@ const MAX_UNCHUNKED_PRSS_ROW_COUNT: usize = 1 << 20;
 /// With a threshold above 3, the further dealers add up to half to the memory of the preparation.
 const MAX_UNCHUNKED_HIGH_THRESHOLD_ROW_COUNT: usize = 600_000;
 const MAX_UNCHUNKED_DEALT_ROW_COUNT: usize = 200_000;
-/// A filter is the cheapest up to this many result rows, and in dealt chunks. No stage is built to count its cost then.
+/// A filter is the cheapest up to this many result rows, and in chunks. No stage is built to count its cost then.
 const MAX_UNCOUNTED_TOP_COUNT: usize = 1024;
 
 /// What a candidate costs a party. The earlier field decides first.
@@ -77,10 +77,13 @@ impl ReportParameters {
 
     /// Returns whether a stored filter may be too expensive, or cannot run in `cluster`.
     fn needs_other_algorithm(&self, cluster: SharingParameters) -> bool {
-        let is_counted = self.algorithm == TopKAlgorithm::FilterFirst
-            || (self.algorithm == TopKAlgorithm::ChunkedFilter && !cluster.is_dealt);
-        is_counted
-            && (self.get_result_row_count() > MAX_UNCOUNTED_TOP_COUNT || !self.can_run(cluster))
+        match self.algorithm {
+            TopKAlgorithm::FilterFirst => {
+                self.get_result_row_count() > MAX_UNCOUNTED_TOP_COUNT || !self.can_run(cluster)
+            }
+            TopKAlgorithm::ChunkedFilter => !self.can_run(cluster),
+            TopKAlgorithm::Shuffle | TopKAlgorithm::RadixSelect => false,
+        }
     }
 
     /// Takes the cheapest of the filters and of the other algorithms that pass `is_compared`.
@@ -107,8 +110,7 @@ impl ReportParameters {
             .iter()
             .rfind(|candidate| candidate.is_filtered_first()))
         .filter(|filter| {
-            (filter.is_chunked() && cluster.is_dealt)
-                || self.get_result_row_count() <= MAX_UNCOUNTED_TOP_COUNT
+            filter.is_chunked() || self.get_result_row_count() <= MAX_UNCOUNTED_TOP_COUNT
         });
         let cheapest = filter.or_else(|| {
             let costs = (candidates.iter()).filter_map(|candidate| {
@@ -135,13 +137,15 @@ impl ReportParameters {
 
     fn can_run(&self, cluster: SharingParameters) -> bool {
         self.validate_limits().is_ok()
-            && (cluster.is_dealt
-                || !Program::Report(self.clone()).has_phases()
-                || match self.is_chunked() {
-                    true => self.find_chunk_shape(false).is_some(),
-                    false => (self.get_filter_first_dimensions())
-                        .is_ok_and(|dimensions| dimensions.can_prepare()),
-                })
+            && match self.is_chunked() {
+                true => self.find_chunk_shape(cluster.is_dealt).is_some(),
+                false => {
+                    cluster.is_dealt
+                        || !Program::Report(self.clone()).has_phases()
+                        || (self.get_filter_first_dimensions())
+                            .is_ok_and(|dimensions| dimensions.can_prepare())
+                }
+            }
     }
 
     fn has_default_algorithm(&self) -> bool {
@@ -259,6 +263,19 @@ mod tests {
         ] {
             let (algorithm, _) = select_for(party_count, ReportParameters::new(row_count, 200));
             assert_eq!(algorithm, expected, "{row_count} rows");
+        }
+    }
+
+    #[test]
+    fn a_long_list_has_chunks_that_are_prepared_unless_k_is_large() {
+        let cluster = SharingParameters::new(11, 3).unwrap();
+        for (top_count, is_prepared) in [(1, true), (2048, true), (2049, false), (10_000, false)] {
+            let mut report = ReportParameters::new(5_000_000, top_count);
+            report.select_algorithm(cluster, 11);
+            let stored = report.clone();
+            report.adapt_algorithm(cluster);
+            assert!(report.is_chunked() && report == stored, "{report:?}");
+            assert_eq!(Program::Report(report).has_phases(), is_prepared);
         }
     }
 

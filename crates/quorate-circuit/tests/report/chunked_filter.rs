@@ -80,6 +80,14 @@ fn many_candidates_pass_through_a_second_filter() -> TestResult {
 }
 
 #[test]
+fn a_k_that_is_too_large_for_prepared_chunks_equals_a_sort_with_prss() -> TestResult {
+    let job = create_job(create_parameters(70_001, 2049), draw_heavy_tail, 0)?;
+    assert_eq!(job.list_phases(), [Phase::Whole]);
+    job.verify_result()?;
+    Ok(())
+}
+
+#[test]
 fn a_list_of_two_chunks_does_not_fill_the_pipeline_and_equals_a_sort() -> TestResult {
     let job = create_job(create_parameters(65_537, 20), draw_heavy_tail, 1)?;
     let layout = (job.get_program()).get_dealer_layout(job.context.threshold, true);

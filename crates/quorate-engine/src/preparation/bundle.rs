@@ -394,11 +394,19 @@ mod tests {
     #[test]
     fn preparation_of_the_longest_list_fits_the_share_of_an_open_job() {
         let parameters = SharingParameters::new(11, 3).unwrap();
-        let mut report = ReportParameters::new(MAX_COUNTERPARTY_COUNT, 200);
-        report.select_algorithm(parameters, 11);
-        let program = Arc::new(Program::Report(report));
-        let prepared = PreparedProgram::new(&program, parameters, &MaskedBundles, 0).unwrap();
-        assert!(prepared.size_bytes < EngineConfig::default().memory_budget_bytes / 100 * 44);
+        let budget_bytes = EngineConfig::default().memory_budget_bytes;
+        for (top_count, limit_percent) in [(1, 44), (200, 44), (1000, 50), (2048, 50), (10_000, 44)]
+        {
+            let mut report = ReportParameters::new(MAX_COUNTERPARTY_COUNT, top_count);
+            report.select_algorithm(parameters, 11);
+            let program = Arc::new(Program::Report(report));
+            let prepared = PreparedProgram::new(&program, parameters, &MaskedBundles, 0).unwrap();
+            assert!(
+                prepared.size_bytes < budget_bytes / 100 * limit_percent,
+                "k={top_count}: {}",
+                prepared.size_bytes
+            );
+        }
     }
 
     #[test]

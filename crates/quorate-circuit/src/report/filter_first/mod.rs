@@ -92,6 +92,11 @@ impl Dimensions {
         })
     }
 
+    fn lacks_prepared_gadgets(&self) -> bool {
+        self.has_wide_keys
+            || (self.has_stored_keys && !chunked::are_prepared(self.shape.top_count, false))
+    }
+
     /// Returns whether the selection can run with PRSS, whose one sample needs more room for survivors.
     pub fn can_prepare(&self) -> bool {
         PreparedShape::new(self.shape.row_count, self.shape.top_count).is_some()
@@ -169,10 +174,10 @@ impl<'a> FilterFirst<'a> {
         if phase != Phase::Preparation {
             context.validate_banks()?;
         }
-        let stages = match context.is_dealt || dimensions.has_wide_keys {
+        let stages = match context.is_dealt || dimensions.lacks_prepared_gadgets() {
             true if phase != Phase::Whole => {
                 return Err(ProgramError::InvalidContext(format!(
-                    "phase is {phase:?}, expected Whole with dealt randomness or wide keys"
+                    "phase is {phase:?}, expected Whole with dealt randomness or without prepared gadgets"
                 )));
             }
             true => Stages::Dealt(DealtStages::new(dimensions, utilization, context).into()),

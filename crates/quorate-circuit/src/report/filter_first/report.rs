@@ -54,7 +54,7 @@ impl<'a> FilteredReport<'a> {
         let dimensions = match chunks {
             None if parameters.is_chunked() => {
                 return Err(ProgramError::InvalidParameters(format!(
-                    "top_count {} is too large for ChunkedFilter with PRSS",
+                    "top_count {} is too large for ChunkedFilter",
                     parameters.top_count
                 )));
             }
@@ -161,7 +161,7 @@ impl<'a> FilteredReport<'a> {
             };
             let stage = match self.selection.get_prepared_stages() {
                 Some(selection) => pipeline.build_prepared_stage(index, revealed, selection)?,
-                None => pipeline.build_dealt_stage(index, revealed)?,
+                None => pipeline.build_unprepared_stage(index, revealed)?,
             };
             return Ok(self.selection.retain_preparation(stage));
         }

@@ -1,11 +1,11 @@
 //! Reduces a long list to few candidates, chunk by chunk. `docs/design/chunked-filter.md` describes the algorithm.
 //!
-//! Each chunk has its own mask, sample and pivot, and keeps at least its own top rows. `prepared` has the stages for
-//! PRSS, and `dealt` those for dealt randomness.
+//! Each chunk has its own mask, sample and pivot, and keeps at least its own top rows. `prepared` has the usual
+//! stages for PRSS, and `unprepared` the others.
 
-mod dealt;
 mod prepared;
 mod shape;
+mod unprepared;
 
 pub(crate) use self::shape::ChunkShape;
 use super::Dimensions;
@@ -17,20 +17,29 @@ use crate::report::layout::Layout;
 use crate::stage::PRIME_BIT_COUNT;
 use crate::{Builder, Phase, ProgramContext, ProgramError};
 
+/// The compaction of a prepared chunk is quadratic in its survivors. Above this k, so few chunks fit a stage that
+/// the unprepared pipeline takes fewer rounds.
+const MAX_PREPARED_TOP_COUNT: usize = 2048;
+
+/// Returns whether the chunks and the selection of `top_count` rows have prepared gadgets.
+pub(crate) fn are_prepared(top_count: usize, is_dealt: bool) -> bool {
+    !is_dealt && top_count <= MAX_PREPARED_TOP_COUNT
+}
+
 /// Returns the number of dealers that the chunks need.
-pub(crate) fn count_dealers(threshold: usize, is_dealt: bool) -> usize {
-    match is_dealt {
-        true => dealt::count_dealers(threshold),
-        false => contributors::count_dealers(threshold, is_dealt),
+pub(crate) fn count_dealers(top_count: usize, threshold: usize, is_dealt: bool) -> usize {
+    match are_prepared(top_count, is_dealt) {
+        true => contributors::count_dealers(threshold, is_dealt),
+        false => unprepared::get_extraction(threshold, is_dealt).get_dealer_count(),
     }
 }
 
 impl ChunkShape {
     /// Returns the contents of a dealer's bundle.
     pub fn get_bundle_layout(&self, threshold: usize) -> Result<BundleLayout, ProgramError> {
-        match self.is_dealt {
-            true => Ok(self.get_dealt_bundle_layout(threshold)),
-            false => self.get_prepared_bundle_layout(),
+        match self.is_prepared {
+            true => self.get_prepared_bundle_layout(),
+            false => Ok(self.get_unprepared_bundle_layout(threshold)),
         }
     }
 
@@ -40,9 +49,9 @@ impl ChunkShape {
             shape: self.selection,
             total_bit_count: self.count_key_bits(),
             cleared_bits: ClearedBits::default(),
-            first_stage_index: match self.is_dealt {
-                true => self.count_dealt_stages(),
-                false => self.count_prepared_stages(phase),
+            first_stage_index: match self.is_prepared {
+                true => self.count_prepared_stages(phase),
+                false => self.count_unprepared_stages(),
             },
             has_integer_result: false,
             has_stored_keys: true,

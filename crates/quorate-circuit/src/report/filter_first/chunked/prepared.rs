@@ -66,9 +66,9 @@ impl ChunkShape {
         ))
     }
 
-    /// Returns about the size of the result of the preparation, which only PRSS has.
+    /// Returns about the size of the result of the preparation, if there is one.
     pub fn estimate_preparation_bytes(&self) -> Option<usize> {
-        let dimensions = (!self.is_dealt).then(|| self.get_dimensions(Phase::Whole))?;
+        let dimensions = (self.is_prepared).then(|| self.get_dimensions(Phase::Whole))?;
         let filter = self.create_filter(0, ClearedBits::default());
         let selection_bytes = dimensions.estimate_preparation_bytes().ok()?;
         Some(self.chunk_count * filter.estimate_size_bytes() + selection_bytes)

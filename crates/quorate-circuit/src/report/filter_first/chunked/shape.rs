@@ -2,14 +2,17 @@
 
 use std::ops::{Range, RangeInclusive};
 
+use super::are_prepared;
 use crate::report::filter_first::compaction::{Compaction, MAX_SLOT_COUNT};
 use crate::report::filter_first::pivot::{CANDIDATE_BIT_COUNT, Sample};
 use crate::report::filter_first::prepared::{self, PreparedShape};
 use crate::report::filter_first::shape::{COMPARISON_COST, SAMPLE_SIZES, Shape};
 use crate::report::filter_first::survivors::PreparedCompaction;
 
-/// The most rows of a chunk with PRSS. Each chunk of a stage can have its own thread.
-const MAX_PRSS_ROW_COUNT: usize = 1 << 18;
+/// The most rows of a prepared chunk. Each chunk of a stage can have its own thread.
+const MAX_PREPARED_ROW_COUNT: usize = 1 << 18;
+/// The same for an unprepared one with PRSS.
+const MAX_PRSS_ROW_COUNT: usize = 1 << 19;
 /// The same with dealt randomness, where a party also holds the segments of two stages.
 const MAX_DEALT_ROW_COUNT: usize = 1 << 16;
 
@@ -22,9 +25,9 @@ const RETRY_PROBABILITY: f64 = 3e-7;
 const TAIL_EXPONENT: usize = 15;
 
 /// A row of the final selection is stored, compared and compacted, and none of that overlaps other work.
-const DEALT_CANDIDATE_COST: usize = 6 * COMPARISON_COST;
-/// The same with PRSS, in the unit of [`prepared::estimate_sample_cost`].
-const PRSS_CANDIDATE_COST: usize = 300;
+const UNPREPARED_CANDIDATE_COST: usize = 6 * COMPARISON_COST;
+/// The same after prepared chunks, in the unit of [`prepared::estimate_sample_cost`].
+const PREPARED_CANDIDATE_COST: usize = 300;
 
 /// How a long list is reduced to *candidates*: the survivors of all chunks, followed by zeros.
 #[derive(Clone, Copy, Debug)]
@@ -32,6 +35,7 @@ pub(crate) struct ChunkShape {
     pub(super) row_count: usize,
     pub(super) chunk_count: usize,
     pub(super) is_dealt: bool,
+    pub(super) is_prepared: bool,
     pub(super) sample: Sample,
     /// The number of draws above a chunk's pivot.
     pub(super) pivot_rank: usize,
@@ -49,8 +53,10 @@ impl ChunkShape {
         is_sorted: bool,
         is_dealt: bool,
     ) -> Option<Self> {
+        let is_prepared = are_prepared(top_count, is_dealt);
         let max_row_count = match is_dealt {
             true => MAX_DEALT_ROW_COUNT,
+            false if is_prepared => MAX_PREPARED_ROW_COUNT,
             false => MAX_PRSS_ROW_COUNT,
         };
         let chunk_count = match row_count.div_ceil(max_row_count) {
@@ -58,9 +64,9 @@ impl ChunkShape {
             chunk_count => chunk_count,
         };
         let chunk_row_count = row_count.div_ceil(chunk_count);
-        let (draw_counts, block_bit_count, max_capacity) = match is_dealt {
-            true => (&SAMPLE_SIZES[..], CANDIDATE_BIT_COUNT, MAX_SLOT_COUNT),
-            false => (
+        let (draw_counts, block_bit_count, max_capacity) = match is_prepared {
+            false => (&SAMPLE_SIZES[..], CANDIDATE_BIT_COUNT, MAX_SLOT_COUNT),
+            true => (
                 &prepared::SAMPLE_SIZES[..],
                 prepared::BLOCK_BIT_COUNT,
                 PreparedCompaction::MAX_CAPACITY,
@@ -73,21 +79,22 @@ impl ChunkShape {
         });
         let bounds = bounds.min_by_key(|bounds| {
             let (sample, candidate_count) = (bounds.sample, bounds.candidate_count);
-            if !is_dealt {
+            if is_prepared {
                 return chunk_count * prepared::estimate_sample_cost(sample)
-                    + candidate_count * PRSS_CANDIDATE_COST;
+                    + candidate_count * PREPARED_CANDIDATE_COST;
             }
             let chunk_cost = sample.estimate_cost()
                 + Compaction::new(chunk_row_count).estimate_cost(candidate_count / chunk_count);
-            chunk_count * chunk_cost + candidate_count * DEALT_CANDIDATE_COST
+            chunk_count * chunk_cost + candidate_count * UNPREPARED_CANDIDATE_COST
         })?;
-        if !is_dealt {
+        if is_prepared {
             PreparedShape::new(bounds.candidate_count, top_count)?;
         }
         Some(Self {
             row_count,
             chunk_count,
             is_dealt,
+            is_prepared,
             sample: bounds.sample,
             pivot_rank: bounds.pivot_rank,
             capacity: bounds.capacity,

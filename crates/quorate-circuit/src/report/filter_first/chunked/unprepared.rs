@@ -1,4 +1,4 @@
-//! The chunks with dealt randomness. They pass through the [`ChunkStep`]s as a pipeline, so a stage has one chunk
+//! The chunks with dealt randomness, or with a large k. They pass through the [`ChunkStep`]s as a pipeline, so a stage has one chunk
 //! per step at most, whatever the list's length.
 
 use std::ops::Range;
@@ -28,7 +28,7 @@ const PUBLISHED_CHUNK_COUNT: usize = 4;
 /// What a binary stage does with one chunk.
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum ChunkStep {
-    /// Reduces the masks and the published totals to two summands.
+    /// Reduces the masks and the published totals to two summands. With PRSS, [`Self::Convert`] does that too.
     Extract,
     /// Converts the totals to bits, and draws the sample.
     Convert,
@@ -37,7 +37,7 @@ enum ChunkStep {
     CompactKeys,
 }
 
-/// The many dealers would make a single step of conversion twice as long as any other.
+/// The steps with dealt randomness, whose many dealers would make the conversion twice as long as any other step.
 const STEPS: [ChunkStep; 5] = [
     ChunkStep::Extract,
     ChunkStep::Convert,
@@ -61,21 +61,28 @@ enum PipelineStage {
 /// The public outputs of the finished steps of one chunk, each with the index of its stage.
 type ChunkOutputs<'a> = [Option<(usize, &'a [u8])>; STEPS.len()];
 
-/// Returns the number of dealers that the chunks need. A party holds a byte per bit of each bundle.
-pub(super) fn count_dealers(threshold: usize) -> usize {
-    Extraction::with_smallest_bundles(threshold).get_dealer_count()
+/// Returns the extraction of the masks. With dealt randomness, a party holds a byte per bit of each bundle.
+pub(super) fn get_extraction(threshold: usize, is_dealt: bool) -> Extraction {
+    match is_dealt {
+        true => Extraction::with_smallest_bundles(threshold),
+        false => Extraction::new(threshold),
+    }
 }
 
 impl ChunkShape {
     /// Returns the contents of a dealer's bundle: one mask per chunk.
-    pub(super) fn get_dealt_bundle_layout(&self, threshold: usize) -> BundleLayout {
-        let extraction = Extraction::with_smallest_bundles(threshold);
+    pub(super) fn get_unprepared_bundle_layout(&self, threshold: usize) -> BundleLayout {
+        let extraction = get_extraction(threshold, self.is_dealt);
         let get_mask = |chunk| get_chunk_mask(extraction, chunk, self.count_rows(chunk));
         BundleLayout::from_masks((0..self.chunk_count).map(get_mask).collect(), None)
     }
 
-    pub(super) fn count_dealt_stages(&self) -> usize {
+    pub(super) fn count_unprepared_stages(&self) -> usize {
         self.iter_stages().count()
+    }
+
+    fn get_steps(&self) -> &'static [ChunkStep] {
+        &STEPS[usize::from(!self.is_dealt)..]
     }
 
     fn get_filter(&self) -> Filter {
@@ -87,7 +94,7 @@ impl ChunkShape {
     }
 
     fn iter_stages(&self) -> impl Iterator<Item = PipelineStage> {
-        (0..self.chunk_count + STEPS.len() - 1).flat_map(|cycle| {
+        (0..self.chunk_count + self.get_steps().len() - 1).flat_map(|cycle| {
             let is_publishing = cycle < self.chunk_count && cycle % PUBLISHED_CHUNK_COUNT == 0;
             (is_publishing.then_some(PipelineStage::Publish { cycle }))
                 .into_iter()
@@ -97,12 +104,13 @@ impl ChunkShape {
 
     /// Yields the chunks of `cycle` with their steps, in the order of their outputs.
     fn iter_steps(&self, cycle: usize) -> impl Iterator<Item = (usize, ChunkStep)> {
-        ((0..=cycle).rev().zip(STEPS)).filter(|&(chunk, _)| chunk < self.chunk_count)
+        ((0..=cycle).rev().zip(self.get_steps().iter().copied()))
+            .filter(|&(chunk, _)| chunk < self.chunk_count)
     }
 
     /// Keeps the keys of the chunks that have ended before `cycle`.
     fn retain_survivors(&self, builder: &mut Builder, cycle: usize) {
-        for chunk in 0..(cycle + 1).saturating_sub(STEPS.len()) {
+        for chunk in 0..(cycle + 1).saturating_sub(self.get_steps().len()) {
             select_chunk(builder, chunk);
             builder.retain_variable(SURVIVOR_KEYS);
         }
@@ -115,12 +123,13 @@ impl ChunkShape {
 }
 
 impl ChunkPipeline<'_> {
-    pub(in crate::report::filter_first) fn build_dealt_stage(
+    pub(in crate::report::filter_first) fn build_unprepared_stage(
         &self,
         stage_index: usize,
         revealed: &[Bytes],
     ) -> Result<Stage, ProgramError> {
-        (self.context).validate_dealers(count_dealers(self.context.threshold))?;
+        let extraction = get_extraction(self.context.threshold, self.context.is_dealt);
+        (self.context).validate_dealers(extraction.get_dealer_count())?;
         match self.shape.iter_stages().nth(stage_index) {
             Some(PipelineStage::Publish { cycle }) => Ok(self.build_publication_stage(cycle)),
             Some(PipelineStage::Filter { cycle }) => {
@@ -154,11 +163,11 @@ impl ChunkPipeline<'_> {
     fn retain_operands(&self, builder: &mut Builder, chunk: usize, step: ChunkStep) {
         let filter = self.shape.get_filter();
         match step {
-            ChunkStep::Convert => {
+            ChunkStep::Convert if self.shape.is_dealt => {
                 let variables = (0..PRIME_BIT_COUNT).flat_map(get_summand_variables);
                 return variables.for_each(|variable| builder.retain_variable(variable));
             }
-            ChunkStep::Extract => return,
+            ChunkStep::Extract | ChunkStep::Convert => return,
             ChunkStep::OrderSample => filter.sample.retain_candidates(builder),
             ChunkStep::CountSurvivors => filter.sample.retain_draws(builder),
             ChunkStep::CompactKeys => filter.compaction.retain_ordinals(builder),
@@ -232,6 +241,9 @@ impl ChunkPipeline<'_> {
 
     /// Returns two planes per power of two, which add up to the totals of `chunk` modulo the prime.
     fn read_summands(&self, builder: &mut Builder, chunk: usize) -> Vec<Vec<NodeId>> {
+        if !self.shape.is_dealt {
+            return self.get_conversion(chunk).add_published_totals(builder);
+        }
         let row_count = self.shape.count_rows(chunk);
         Vec::from_iter((0..PRIME_BIT_COUNT).map(|bit| {
             let variables = get_summand_variables(bit);
@@ -364,7 +376,7 @@ impl ChunkPipeline<'_> {
 
     fn get_conversion(&self, chunk: usize) -> Conversion<'_> {
         let context = self.context;
-        let extraction = Extraction::with_smallest_bundles(context.threshold);
+        let extraction = get_extraction(context.threshold, context.is_dealt);
         Conversion::for_chunk(
             &context.dealers,
             extraction,
@@ -429,8 +441,8 @@ mod tests {
             }));
             assert_eq!(indices.len(), prime_count);
             for index in indices {
-                let [binary, prime] =
-                    [index - 1, index].map(|index| pipeline.build_dealt_stage(index, &[]).unwrap());
+                let [binary, prime] = [index - 1, index]
+                    .map(|index| pipeline.build_unprepared_stage(index, &[]).unwrap());
                 let stored = binary.outputs.iter().map(|(variable, _)| variable);
                 assert_eq!(
                     BTreeSet::from_iter(stored.chain(&binary.retained)),
