@@ -71,6 +71,6 @@ The last row includes an index of the directory's timers, and precedes the remov
 - **A party that lacks a complete preparation asks before it can fetch**, which costs a round trip. Sending a returning peer all holdings changed no time in the fault tests, and was dropped.
 - **A read of the spool has no timeout.** A party whose spool volume hangs counts as one of the slow parties.
 - **At 100 parties** the protocol's handlers take 0.43 CPU s per party and job in the simulator, with 256 rows and 100 banks. Almost half is the registers: 20,000 votes per job, each with
-  five lookups of its key in `Registers`. One lookup per vote, and counts per value in `Instance`, are the next step. Plans, votes and progress are 70 broadcasts per job.
+  five lookups of its key in `Registers`. Plans, votes and progress are 70 broadcasts per job. [The later work](many-jobs-at-a-hundred.md) skips most evaluations.
 - **The simulator** passed 600 new dealt seeds. Of about 1,100 with PRSS, three (50707, 51029 and 51127) ended late, each only under its small memory budget, which is a known issue.
 - **A party with a small budget still paces a bare quorum.** The spool does not change that, because stages, not preparations, fill its memory.

@@ -5,6 +5,9 @@ use quorate_types::time::Timestamp;
 
 use crate::peers::{PeerView, WallClock};
 
+/// More suspects than this indicate overload. It is less than t only from 52 parties on.
+const MAX_SUSPECT_COUNT: usize = 16;
+
 /// The environment of one event.
 ///
 /// A reference to the party's context coerces to that of a component, whose `Sink` is a
@@ -59,15 +62,16 @@ impl<Sink: ?Sized> Context<'_, Sink> {
         self.responsive_peers | PartySet::from_iter([self.party])
     }
 
-    /// Returns the healthy parties, or all responsive ones if the suspects outnumber them. That indicates
-    /// overload, which repeating work without the suspects would only increase. The `waiting_parties` are
-    /// late because they lack a dealing, so they are no evidence of overload.
+    /// Returns the healthy parties, or all responsive ones if the suspects outnumber them or exceed
+    /// `MAX_SUSPECT_COUNT`. That indicates overload, which repeating work without the suspects would only
+    /// increase. The `waiting_parties` are late because they lack a dealing, so they are no evidence of overload.
     pub fn find_timely_parties(&self, waiting_parties: PartySet) -> PartySet {
         let (responsive, healthy) = (
             self.get_responsive_parties(),
             self.peer_view.healthy_parties,
         );
-        match healthy.len() < (responsive - healthy - waiting_parties).len() {
+        let suspects = responsive - healthy - waiting_parties;
+        match suspects.len() > healthy.len().min(MAX_SUSPECT_COUNT) {
             true => responsive,
             false => healthy,
         }
@@ -88,6 +92,33 @@ impl<Sink: ?Sized> Context<'_, Sink> {
                     + (self.get_wall_time()
                         - (Timestamp::default() + self.wall_clock.deadline_delay))
             }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn many_suspects_indicate_overload_even_as_a_minority() {
+        let cases = [
+            (7, 4, 4),
+            (7, 3, 7),
+            (49, 33, 33),
+            (100, 84, 84),
+            (100, 83, 100),
+        ];
+        for (party_count, healthy_count, expected_count) in cases {
+            let mut context =
+                Context::with_responsive_peers(Timestamp(0), PartyId(0), party_count, ());
+            context.peer_view.healthy_parties = PartySet::with_all(healthy_count);
+            let timely_parties = context.find_timely_parties(PartySet::default());
+            assert_eq!(
+                timely_parties.len(),
+                expected_count,
+                "{healthy_count} of {party_count}"
+            );
         }
     }
 }

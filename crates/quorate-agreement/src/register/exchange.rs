@@ -153,7 +153,7 @@ impl Registers {
             self.removals.support.discard_party(peer);
             self.catch_up.unanswered_requests.remove(&peer);
             self.discard_sync_answer(context, peer);
-            self.resend_votes(context, peer);
+            self.resend_votes(context, peer, true);
         }
         if parties.contains(context.party) {
             tracing::warn!("a peer knows a later incarnation of this party: it was rolled back");

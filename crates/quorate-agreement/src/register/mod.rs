@@ -424,9 +424,22 @@ impl Registers {
 
     /// Repeats the exchanges with `peer`, because messages to or from it may have been lost.
     pub fn handle_peer_returned(&mut self, context: &mut Context, peer: PartyId) {
-        self.resend_votes(context, peer);
+        let is_full = !self.has_vote_backlog(context);
+        self.resend_votes(context, peer, is_full);
         self.send_pull_request(context, peer);
         self.continuity.handle_peer_returned(peer);
+    }
+
+    /// Repeats the exchanges with all responsive peers after a time without a quorum. Their links have lost
+    /// nothing, so a backlog of votes is not repeated.
+    pub fn handle_quorum_returned(&mut self, context: &mut Context) {
+        for peer in context.responsive_peers.iter() {
+            if !self.has_vote_backlog(context) {
+                self.resend_votes(context, peer, true);
+            }
+            self.send_pull_request(context, peer);
+            self.continuity.handle_peer_returned(peer);
+        }
     }
 
     /// Returns the next event. When none is left, it starts one write for all changes so far.

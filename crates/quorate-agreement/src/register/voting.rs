@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use quorate_component::peers::timeouts::{
-    BALLOT_ANSWER_TIMEOUT, BALLOT_QUEUEING_TIME, BALLOT_TIMEOUT,
+    BALLOT_ANSWER_TIMEOUT, BALLOT_QUEUEING_TIME, BALLOT_TIMEOUT, RETRANSMISSION_TIMEOUTS,
 };
 use quorate_component::retry::RetryTimer;
 use quorate_types::delivery::{Delivery, TrafficClass};
@@ -45,6 +45,13 @@ const MIN_BALLOT_WRITE_COUNT: u32 = 4;
 
 /// Timeouts are extended by the time to broadcast the value at this rate.
 const MIN_BYTES_PER_SECOND: f64 = 2.5e6;
+
+/// Above this number of peers, repeating all open votes would overload the slowest party, for which they wait.
+const MAX_FULLY_REPEATED_PEER_COUNT: usize = 15;
+
+/// What each open register adds to every retransmission timeout, per peer above that number.
+const REPETITION_DELAY_PER_VOTE: Duration = Duration::from_micros(200);
+const MAX_REPETITION_DELAY: Duration = Duration::from_secs(30);
 
 /// A message with a longer value stays off the control connection.
 const MAX_CONTROL_VALUE_BYTES: usize = 16 << 10;
@@ -310,6 +317,7 @@ impl Registers {
             + get_standby_delay(context);
         let write_timeout =
             (self.writer.last_write_duration * MIN_BALLOT_WRITE_COUNT).min(BALLOT_ANSWER_TIMEOUT);
+        let repetition_delay = self.compute_repetition_delay(context);
         let (mut retries, mut missed_names) = (Vec::new(), Vec::new());
         for (key, register) in &mut self.open_registers {
             if register.is_unused() {
@@ -328,13 +336,15 @@ impl Registers {
             let mut draw_ballot_time =
                 || context.now + self.entropy.random_range(timeout..timeout * 2);
             let timers = timers.get_or_insert_with(|| Timers {
-                retry: RetryTimer::new(context.now + transfer_time),
+                retry: RetryTimer::new(context.now + transfer_time + repetition_delay),
                 started_at: context.now,
                 ballot_at: draw_ballot_time(),
             });
             let durable_vote = instance.durable_votes.get(&context.party);
             if timers.retry.poll_expiry(context.now) {
-                timers.retry.postpone_expiry(transfer_time);
+                timers
+                    .retry
+                    .postpone_expiry(transfer_time + repetition_delay);
                 // An empty vote asks for the outcome.
                 retries.push((key.clone(), durable_vote.cloned().unwrap_or_default()));
                 missed_names.extend(
@@ -365,14 +375,26 @@ impl Registers {
         self.send_receipt_queries(context, missed_names);
     }
 
-    /// Sends all durable votes of this incarnation to `peer`.
-    pub(super) fn resend_votes(&mut self, context: &mut Context, peer: PartyId) {
+    /// Returns the extension of the retransmission timeout that bounds the rate of repeated votes in a large cluster.
+    fn compute_repetition_delay(&self, context: &Context) -> Duration {
+        let peer_count = (context.peers.len()).saturating_sub(MAX_FULLY_REPEATED_PEER_COUNT);
+        (REPETITION_DELAY_PER_VOTE * (peer_count * self.open_registers.len()) as u32)
+            .min(MAX_REPETITION_DELAY)
+    }
+
+    /// Returns whether so many registers are open that repeating their votes in full takes noticeable time.
+    pub(super) fn has_vote_backlog(&self, context: &Context) -> bool {
+        self.compute_repetition_delay(context) > *RETRANSMISSION_TIMEOUTS.start()
+    }
+
+    /// Sends all durable votes of this incarnation to `peer`. Unless `is_full`, they name their values by digest.
+    pub(super) fn resend_votes(&mut self, context: &mut Context, peer: PartyId, is_full: bool) {
         let votes = self.open_registers.iter().filter_map(|(key, register)| {
             let vote = register.instance.durable_votes.get(&context.party)?;
             Some((key.clone(), vote.clone()))
         });
         let votes = votes.collect();
-        self.send_votes(context, PartySet::from_iter([peer]), votes, true);
+        self.send_votes(context, PartySet::from_iter([peer]), votes, is_full);
     }
 
     pub(super) fn send_votes(

@@ -25,6 +25,13 @@ use super::timeouts::{
 use super::{ClockOffset, Session};
 
 const SILENT_INTERVAL_COUNT: u32 = 4;
+/// In a larger cluster, some party usually lags by seconds. It must neither count as silent, nor revive a
+/// crashed party by passing on an old report.
+const MAX_PROMPT_PARTY_COUNT: usize = 32;
+/// What each further party adds to the time for which a peer may be silent.
+const SILENCE_EXTENSION_PER_PARTY: Duration = Duration::from_millis(60);
+/// There, a report that precedes a known one of its session by less than this is never accepted again.
+const STALE_REPORT_WINDOW: Duration = Duration::from_secs(120);
 /// A working relay is replaced only by one whose round trip is shorter by a quarter and by this much.
 const MIN_RELAY_GAIN_MS: u32 = 20;
 
@@ -223,10 +230,11 @@ impl Router {
         (parties - excluded_parties - distant_peers).len() >= quorum_size
     }
 
-    /// If this party's link is slow, returns the parties that the latest report of a peer calls healthy.
+    /// If this party's link is slow, returns the parties that the peer with the latest message calls healthy.
     /// Its own queue would otherwise make it look needed, and the traffic of jobs would then keep that queue full.
     fn get_reported_parties(&self) -> PartySet {
-        let reports = self.peers.iter().filter_map(|peer| peer.report);
+        let reports =
+            (self.peers.iter()).filter_map(|peer| Some((peer.report?.0, peer.last_message_at?)));
         (reports
             .filter(|_| self.is_link_slow)
             .max_by_key(|&(_, time)| time))
@@ -381,6 +389,7 @@ impl Router {
         let heard_parties = self.get_heard_parties(now);
         let was_frozen = self.is_recent(now, self.party, self.view.resumed_at);
         self.read_clock(now, sender, reports);
+        let has_lagging_parties = self.peers.len() > MAX_PROMPT_PARTY_COUNT;
         for mut report in (reports.iter().copied()).filter(|report| report.party != self.party) {
             let Some(peer) = self.peers.get_mut(report.party.to_index()) else {
                 continue;
@@ -398,7 +407,10 @@ impl Router {
                 report.heard_parties.insert(self.party);
             }
             let is_newer = peer.report.is_none_or(|(known, received_at)| {
-                report.time > known.time || now - received_at > REPORT_ORDER_LIFETIME
+                let is_stale = has_lagging_parties
+                    && report.session == known.session
+                    && known.time - report.time < STALE_REPORT_WINDOW;
+                report.time > known.time || (now - received_at > REPORT_ORDER_LIFETIME && !is_stale)
             });
             if report.party == sender || (is_newer && !heard_parties.contains(report.party)) {
                 peer.report = Some((report, now));
@@ -707,6 +719,10 @@ impl Router {
     /// silence makes both ends repeat messages, which would keep a backlogged link saturated.
     fn is_recent(&self, now: Timestamp, party: PartyId, time: Timestamp) -> bool {
         let mut extension = 2 * self.peers[party.to_index()].queueing_delay.get_delay();
+        if party != self.party {
+            let party_count = self.peers.len().saturating_sub(MAX_PROMPT_PARTY_COUNT);
+            extension += SILENCE_EXTENSION_PER_PARTY * party_count as u32;
+        }
         // A slow link loses heartbeats to its full queue, and nobody waits for a standby.
         let standbys = self.view.standbys;
         if party != self.party

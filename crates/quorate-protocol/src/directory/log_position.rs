@@ -38,9 +38,7 @@ impl LogPosition {
         let started_at = directory.position.find_contact_start(now);
         directory.position.contact = has_quorum.then_some((started_at.unwrap_or(now), now));
         if has_quorum && started_at.is_none() {
-            for peer in context.responsive_peers.iter() {
-                directory.registers.handle_peer_returned(context, peer);
-            }
+            directory.registers.handle_quorum_returned(context);
         }
         let last_sample = directory.position.samples.back();
         if last_sample.is_none_or(|&(taken_at, _)| now - taken_at >= SAMPLE_INTERVAL)

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use quorate_component::storage::DiskCondition;
-use quorate_types::ids::PartySet;
+use quorate_types::ids::{PartyId, PartySet};
 
 use crate::register::receipts::MAX_RECEIPT_COUNT;
 use crate::register::testing::{ABSENT, Cluster, HOP_MS, INPUT, OTHER_INPUT, WRITE_MS, build_key};
@@ -292,4 +292,33 @@ fn the_votes_on_an_input_and_its_end_take_100_bytes_per_peer_at_any_size() {
     cluster.wait_until(|registers| registers.open_registers.is_empty());
     let size_bytes = cluster.nodes[0].sent_bytes / (3 * SLOT_COUNT as usize);
     assert!(size_bytes <= 100, "{size_bytes}");
+}
+
+#[test]
+fn large_bare_quorum_repeats_few_votes_while_its_last_party_lags() {
+    const REGISTER_COUNT: u32 = 1000;
+    let cluster = &mut Cluster::start_cluster(40, 13);
+    let add_receipts = |registers: &mut Registers| {
+        for index in 0..REGISTER_COUNT {
+            let value = Bytes::from(vec![1; 150]);
+            (registers.add_receipt(build_key(index), value, false)).unwrap();
+        }
+    };
+    cluster.crash_parties(27..40);
+    cluster.call_parties(0..26, add_receipts);
+    cluster.run_for(200);
+    let initial_bytes = cluster.nodes[0].sent_bytes;
+    cluster.reset_counters();
+    cluster.call_party(0, |registers, context| {
+        registers.handle_quorum_returned(context);
+        registers.handle_peer_returned(context, PartyId(26));
+    });
+    cluster.run_for(4000);
+    let repeated_bytes = cluster.nodes[0].sent_bytes;
+    assert!(
+        repeated_bytes < initial_bytes,
+        "{repeated_bytes} >= {initial_bytes}"
+    );
+    cluster.call_parties([26], add_receipts);
+    assert!(cluster.wait_for_decision(REGISTER_COUNT - 1) < 4 * HOP_MS);
 }

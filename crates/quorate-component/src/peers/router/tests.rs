@@ -350,3 +350,20 @@ fn peer_is_present_during_a_brief_absence() {
         assert_eq!(routers[0].get_present_peers(now).len(), present_count);
     }
 }
+
+#[test]
+fn large_cluster_tolerates_a_lag_and_ignores_an_old_report_of_a_crashed_party() {
+    let parameters = SharingParameters::new(100, 33).unwrap();
+    let [mut router, mut crashed_router] =
+        [0, 1].map(|index| Router::new(PartyId(index), parameters, START));
+    let (crashed_party, lagging_party) = (PartyId(1), PartyId(2));
+    crashed_router.record_message(START, PartyId(0));
+    let reports = crashed_router.build_heartbeat(START, PartyId(0));
+    router.handle_heartbeat(START, crashed_party, &reports);
+    let has_report = [6, 7, 20].map(|elapsed_s| {
+        let now = START + Duration::from_secs(elapsed_s);
+        router.handle_heartbeat(now, lagging_party, &reports);
+        router.get_report(now, crashed_party).is_some()
+    });
+    assert_eq!(has_report, [true, false, false]);
+}

@@ -190,7 +190,9 @@ pub(super) fn activate_needed_parts(pool: &mut PoolState, context: &JobContext) 
             Some(_) => pool.late_dealers,
             // Under overload most parties are suspected, and no claim could do without them.
             None if !context.is_quorum(context.peer_view.healthy_parties) => pool.late_dealers,
-            None => pool.late_dealers | (dealers - context.peer_view.healthy_parties),
+            None => {
+                pool.late_dealers | (dealers - context.find_timely_parties(PartySet::default()))
+            }
         };
     let healthy_count = context.parameters.party_count - pool.unhealthy_count.unwrap_or(0);
     let max_dealer_count =
