@@ -26,13 +26,22 @@ impl Simulation {
 
     /// Restarts all machines without the public blob `digest`.
     pub fn delete_public_blob(&mut self, digest: Digest) {
-        self.edit_latest_stores(|store| _ = store.blobs.remove(&BlobName::Content(digest)));
+        self.delete_blobs(self.list_machines(), &[digest]);
+    }
+
+    /// Restarts `machines` without the content `blobs`.
+    pub fn delete_blobs(&mut self, machines: PartySet, blobs: &[Digest]) {
+        self.edit_latest_stores(machines, |store| {
+            for &digest in blobs {
+                store.blobs.remove(&BlobName::Content(digest));
+            }
+        });
     }
 
     /// Restarts all machines with the public blob `digest`, which a client has uploaded.
     pub fn restore_public_blob(&mut self, digest: Digest) {
         let data = self.observer.needed_data.uploaded_content[&digest].clone();
-        self.edit_latest_stores(|store| {
+        self.edit_latest_stores(self.list_machines(), |store| {
             (store.blobs).insert(BlobName::Content(digest), Some(data.clone()));
         });
     }
@@ -47,14 +56,11 @@ impl Simulation {
             .count()
     }
 
-    fn edit_latest_stores(&mut self, edit_store: impl Fn(&mut DiskImage)) {
+    fn edit_latest_stores(&mut self, machines: PartySet, edit_store: impl Fn(&mut DiskImage)) {
         let version = self.get_latest_roster().get_epoch_version();
-        let fault = self.start_fault(FaultKind::Kill, self.list_machines());
-        for image in self
-            .machines
-            .iter_mut()
-            .map(|machine| &mut machine.disk.image)
-        {
+        let fault = self.start_fault(FaultKind::Kill, machines);
+        for id in machines.iter() {
+            let image = &mut self.machines[id.to_index()].disk.image;
             match version {
                 0 => edit_store(image),
                 _ => (image.later_stores.get_mut(&version).into_iter()).for_each(&edit_store),

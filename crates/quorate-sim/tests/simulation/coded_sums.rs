@@ -109,27 +109,33 @@ fn list_content_blobs(simulation: &Simulation) -> BTreeSet<Digest> {
     blobs.into_inner()
 }
 
-/// Deletes `lost_count` of the 4 shares of a sum, `delay` after they are stored. Returns whether a party has reported a loss.
-fn lose_shares_of_sum(lost_count: usize, delay: Duration) -> TestResult<bool> {
-    let parameters =
-        SharingParameters::new(4, 1).and_then(SharingParameters::with_dealt_randomness);
+/// Runs a job with dealt randomness until every party has stored its share of the sum, and returns those blobs.
+fn store_shares_of_sum(party_count: usize) -> TestResult<(Simulation, Vec<Digest>)> {
+    let parameters = SharingParameters::new(party_count, party_count / 3)
+        .and_then(SharingParameters::with_dealt_randomness);
     let config = ClusterConfig {
         latency: SECOND / 10..=SECOND / 10,
         ..ClusterConfig::new(parameters.expect("allowed"))
     };
-    let simulation = &mut start_cluster(config, 1)?;
+    let mut simulation = start_cluster(config, 1)?;
     let mut job = JobScript {
         has_coded_inputs: true,
-        ..JobScript::new("job", SHAPE, BankSet::with_all(4).iter())
+        ..JobScript::new("job", SHAPE, BankSet::with_all(party_count).iter())
     };
     (job.submissions.iter_mut()).for_each(|submission| submission.delay = 5 * SECOND);
     simulation.start_job(job);
-    wait_for_inputs(simulation, 4)?;
-    let input_blobs = list_content_blobs(simulation);
+    wait_for_inputs(&mut simulation, party_count)?;
+    let input_blobs = list_content_blobs(&simulation);
     simulation.run_until("the shares are stored", TIMEOUT, |simulation| {
-        list_content_blobs(simulation).len() == input_blobs.len() + 4
+        list_content_blobs(simulation).len() == input_blobs.len() + party_count
     })?;
-    let shares = &list_content_blobs(simulation) - &input_blobs;
+    let shares = Vec::from_iter(&list_content_blobs(&simulation) - &input_blobs);
+    Ok((simulation, shares))
+}
+
+/// Deletes `lost_count` of the 4 shares of a sum, `delay` after they are stored. Returns whether a party has reported a loss.
+fn lose_shares_of_sum(lost_count: usize, delay: Duration) -> TestResult<bool> {
+    let (simulation, shares) = &mut store_shares_of_sum(4)?;
     simulation.run_for(delay);
     let has_report = Rc::new(Cell::new(false));
     let recorded_flag = has_report.clone();
@@ -140,7 +146,7 @@ fn lose_shares_of_sum(lost_count: usize, delay: Duration) -> TestResult<bool> {
             recorded_flag.set(true);
         }
     });
-    (shares.into_iter().take(lost_count)).for_each(|blob| simulation.delete_public_blob(blob));
+    (shares.iter().take(lost_count)).for_each(|&blob| simulation.delete_public_blob(blob));
     wait_for_result(simulation, "job")?;
     Ok(has_report.get())
 }
@@ -152,4 +158,30 @@ fn a_lost_sharing_of_a_sum_is_dealt_again_from_the_inputs() -> TestResult {
         assert!(outcomes.collect::<TestResult<Vec<_>>>()?.contains(&true));
         Ok(())
     })
+}
+
+/// The first t parties give their shares of a sum to their engines, and all others restart without theirs. The last t
+/// stop after `stop_delay`.
+fn lose_sharing_after_reads(party_count: u8, stop_delay: Duration) -> TestResult {
+    let (simulation, shares) = &mut store_shares_of_sum(party_count.into())?;
+    let threshold = party_count / 3;
+    let others = select_parties(threshold..party_count);
+    simulation.set_read_delay(others, Some(shares), 3 * SECOND);
+    simulation.run_for(2 * SECOND);
+    simulation.set_read_delay(others, None, Duration::ZERO);
+    simulation.delete_blobs(others, shares);
+    simulation.run_for(stop_delay);
+    let spare_parties = select_parties(party_count - threshold..party_count);
+    let outage = simulation.start_fault(FaultKind::Kill, spare_parties);
+    wait_for_result(simulation, "job")?;
+    simulation.end_fault(outage);
+    let statistics = simulation.get_statistics(PartyId(threshold));
+    assert!(statistics.expect("it runs").faulty_parties.is_empty());
+    simulation.finish_run().map(drop)
+}
+
+#[test]
+#[ignore = "second tier"]
+fn a_quorum_whose_parties_have_read_two_sharings_of_a_sum_gives_the_right_result() -> TestResult {
+    ([4, 7].into_par_iter()).try_for_each(|count| lose_sharing_after_reads(count, 3 * SECOND))
 }
