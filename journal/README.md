@@ -68,6 +68,7 @@ One file per design decision: the problem, the options, their measurements and w
 - [Amendments and restatements](amendments.md)
 - [Late inputs](late-inputs.md)
 - [Audit evidence for files and rows](audit-evidence.md)
+- [Follow-ups](follow-ups.md)
 - [Hiding who has skipped an ID](encrypted-skip-flag.md)
 - [One path per result, for backups in any order](one-path-per-result.md)
 - [Wrong clocks](clocks.md)

@@ -36,6 +36,9 @@ from quorate.records import (
     Duration,
     ExposureOptions,
     FailedJob,
+    FollowUp,
+    FollowUpBudget,
+    FollowUpOptions,
     JobStatus,
     ProgramOptions,
     ProgramResult,
@@ -169,6 +172,47 @@ class Client:
         """Repeats a finished occurrence as the job `new_id`, to which only `bank` submits."""
         options = _encode_options({"new_id": new_id, "bank": bank, "deadline": deadline})
         self._get_client().restate_occurrence(job_id, options, self._format_timeout(timeout))
+
+    def create_follow_up(
+        self,
+        job_id: str,
+        inputs_from: str,
+        program: Program | None = None,
+        *,
+        timeout: Duration | None = None,
+        **options: Unpack[FollowUpOptions],
+    ) -> None:
+        """Runs `reports` or `program` on the saved inputs and the list of a finished job."""
+        self._get_client().create_follow_up(
+            job_id,
+            None if program is None else program._program,
+            _encode_options({**options, "inputs_from": inputs_from}),
+            self._format_timeout(timeout),
+        )
+
+    def get_follow_up_budget(
+        self, job_id: str, *, timeout: Duration | None = None
+    ) -> FollowUpBudget:
+        """Returns which follow-ups the inputs of a finished job allow, and how many remain."""
+        budget = self._get_client().get_follow_up_budget(job_id, self._format_timeout(timeout))
+        return cast("FollowUpBudget", json.loads(budget))
+
+    def list_follow_ups(
+        self,
+        source: str | None = None,
+        *,
+        since: datetime | str | None = None,
+        until: datetime | str | None = None,
+        after: str | None = None,
+        limit: int | None = None,
+        timeout: Duration | None = None,
+    ) -> list[FollowUp]:
+        """Like `list_jobs`, for what has been asked of the inputs of `source`, or of any job."""
+        options = {"series": source, "since": since, "until": until, "after": after, "limit": limit}
+        follow_ups = self._get_client().list_follow_ups(
+            _encode_options(options), self._format_timeout(timeout)
+        )
+        return cast("list[FollowUp]", json.loads(follow_ups))
 
     def submit_exposures(
         self,

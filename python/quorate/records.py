@@ -89,6 +89,34 @@ class AmendmentOptions(TableOptions, total=False):
     reports: str | os.PathLike[str] | Sequence[Mapping[str, Any]]
 
 
+class FollowUpOptions(TypedDict, total=False):
+    """The options of `quorate job create --inputs-from` for reports."""
+
+    reports: str | os.PathLike[str] | Sequence[Mapping[str, Any]]
+    top: int
+    recipients: list[str]
+
+
+class FollowUpBudget(TypedDict):
+    """What the inputs of `source` allow together. The strictest bank decides each field."""
+
+    source: str
+    remaining_count: int
+    max_count: int
+    closes_at: str | None
+    # Why this member can create no follow-up now.
+    refusal: str | None
+    max_top_count: int
+    allows_subsets: bool
+    allows_groups: bool
+    allows_limits: bool
+    programs: list[str]
+
+
+# The fields of `quorate job show`, with `inputs_from`, `state` and `included_banks`.
+FollowUp: TypeAlias = dict[str, Any]
+
+
 class PolicyRefusal(TypedDict):
     """The first rule of a bank's policy that an amendment breaks."""
 
@@ -134,6 +162,7 @@ class JobStatus(TypedDict):
     is_cancelled: bool
     is_end_of_series: bool
     restated_job: str | None
+    inputs_from: NotRequired[str]
     layer: int
     committed_layer: int
     committee: list[str]

@@ -6,9 +6,9 @@ use std::time::Duration;
 
 use pyo3::prelude::*;
 use quorate_client::{
-    AuditDocument, ChangeSummary, ClientError, Job, JobId, JobOptions, JobParameters, JobResult,
-    ListOptions, NetworkClient, ResultCursor, SubmissionQueue, SubmitOptions, ValueReader,
-    compute_program_digest, parse_fingerprint,
+    AuditDocument, ChangeSummary, ClientError, FollowUpOptions, Job, JobId, JobOptions,
+    JobParameters, JobResult, ListOptions, NetworkClient, ResultCursor, SubmissionQueue,
+    SubmitOptions, ValueReader, compute_program_digest, parse_fingerprint,
 };
 use quorate_files::{CsvColumns, InputOptions, format_amount};
 use quorate_types::time::Timestamp;
@@ -273,6 +273,52 @@ impl Client {
                 .await
                 .map(drop)
         })
+    }
+
+    fn create_follow_up(
+        &self,
+        python: Python<'_>,
+        id: &str,
+        program: Option<&Program>,
+        options: &str,
+        timeout: &str,
+    ) -> PyResult<()> {
+        let id = parse_job_id(id)?;
+        let options = FollowUpOptions {
+            program: program.map(|program| program.0.clone()),
+            ..decode_options(options)?
+        };
+        self.run_operation(python, timeout, async move |client, deadline| {
+            (client.create_follow_up(&id, &options, deadline).await).map(drop)
+        })
+    }
+
+    fn get_follow_up_budget(
+        &self,
+        python: Python<'_>,
+        id: &str,
+        timeout: &str,
+    ) -> PyResult<String> {
+        let id = parse_job_id(id)?;
+        encode_json(
+            &self.run_operation(python, timeout, async move |client, deadline| {
+                client.get_follow_up_budget(&id, deadline).await
+            })?,
+        )
+    }
+
+    fn list_follow_ups(
+        &self,
+        python: Python<'_>,
+        options: &str,
+        timeout: &str,
+    ) -> PyResult<String> {
+        let options: ListOptions = decode_options(options)?;
+        encode_json(
+            &self.run_operation(python, timeout, async move |client, deadline| {
+                client.list_follow_ups(&options, deadline).await
+            })?,
+        )
     }
 
     fn create_program_job(

@@ -7,6 +7,8 @@ mod model;
 
 use std::time::Duration;
 
+use quorate_circuit::ProgramError;
+use quorate_circuit::custom::CustomProgram;
 use quorate_types::ids::{BankId, BankSet, Digest, MemberId};
 use quorate_types::names::summarize_banks;
 use quorate_types::roster::Roster;
@@ -37,6 +39,27 @@ pub struct FollowUp {
     pub saved_at: Timestamp,
     /// The longest of their windows.
     pub max_window: Duration,
+    /// Whether they were submitted to a report or a set, and so have no range proofs.
+    pub has_report_inputs: bool,
+}
+
+impl FollowUp {
+    /// Returns `program` for the inputs of the source, of which it must read all and need no other.
+    pub(crate) fn adapt_program(
+        &self,
+        program: CustomProgram,
+        suppliers: &BankSet,
+    ) -> Result<CustomProgram, ProgramError> {
+        if !self.banks.iter().all(|bank| suppliers.contains(bank)) {
+            let cause = format!("it has no input for a bank that {} includes", self.source);
+            return Err(ProgramError::InvalidParameters(cause));
+        }
+        program.require_inputs(|bank| self.banks.contains(BankId::from_index(bank)))?;
+        match self.has_report_inputs {
+            true => program.for_report_inputs(),
+            false => Ok(program),
+        }
+    }
 }
 
 /// The rule that refuses a follow-up.
@@ -153,6 +176,8 @@ impl Plan {
             rules: Digest::from_value("quorate v6 follow-up rules", &rules),
             saved_at: (records().map(|record| record.committed_at).max()).unwrap_or_default(),
             max_window: windows.max().unwrap_or_default(),
+            has_report_inputs: (records().filter_map(InputRecord::get_consent))
+                .any(|consent| consent.declarations.is_none()),
         }
     }
 

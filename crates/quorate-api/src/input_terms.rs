@@ -198,6 +198,13 @@ impl InputRecord {
             min_holder_count: terms.min_holder_count,
             ..terms.policy.clone()
         };
+        if let Some(consent) = job
+            .get_specification()
+            .get_follow_up()
+            .and(self.get_consent())
+        {
+            consent.restore_keys(&mut policy);
+        }
         let approved = self.approved_recipients.iter();
         (policy.recipients).extend(approved.map(|&member| get_member_name(roster, member)));
         policy.check_job(roster, job, program, has_groups)
@@ -279,10 +286,10 @@ impl InputRecord {
     }
 }
 
-/// Returns whether a report of `program` can treat the members of one `group_id` differently.
+/// Returns whether `program` can treat the members of one `group_id` differently.
 fn splits_groups(program: &Program) -> bool {
     let Program::ReportSet(set) = program else {
-        return false;
+        return matches!(program, Program::Custom(_));
     };
     set.reports.iter().any(|report| {
         let column = report.group_column.as_deref().unwrap_or_default();

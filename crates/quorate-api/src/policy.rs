@@ -230,6 +230,11 @@ pub enum PolicyViolation {
     /// See [`crate::follow_up::FollowUpConsent::rounding_unit_hundredths`].
     #[error("its rounding differs from the `round_to` of the job that the input was submitted to")]
     FollowUpRounding,
+    /// See [`crate::follow_up::FollowUpConsent::declarations`].
+    #[error(
+        "it does not declare the inputs, or the rows, of the job that the input was submitted to"
+    )]
+    FollowUpInputs,
 }
 
 /// Returns the number of rows of the input and of the result, unless `program` is a user's.

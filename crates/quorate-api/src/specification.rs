@@ -280,6 +280,10 @@ impl Specification {
             .map_err(|error| SpecificationError::Program(error.to_string()))?;
         if let Program::Custom(custom) = &mut program {
             assign_bank_indices(custom, roster)?;
+            if let Some(follow_up) = self.get_follow_up() {
+                *custom = (follow_up.adapt_program(custom.clone(), &self.suppliers))
+                    .map_err(|error| SpecificationError::Program(error.to_string()))?;
+            }
         }
         self.check_list_program(&program)?;
         if let Program::ReportSet(set) = &program {

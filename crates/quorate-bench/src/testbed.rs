@@ -72,6 +72,7 @@ pub fn build_cluster_options(options: &Options, seed: u64) -> ClusterOptions {
         latency_ms: None,
         bandwidth_mbit: None,
         seed: Some(seed),
+        allows_follow_ups: false,
     }
 }
 

@@ -10,14 +10,14 @@ export const deleteToken = () => sessionStorage.clear();
 
 /** Returns the response, or throws an error with the server's `message` and `code`.
  * `abortSignal` ends the request early, which frees one of the browser's six connections. */
-export async function fetchResponse(path, timeoutSeconds = 8, abortSignal = null) {
+export async function fetchResponse(path, timeoutSeconds = 8, abortSignal = null, method = "GET") {
   const token = sessionStorage.getItem(TOKEN_KEY);
   if (/[^ -~]/.test(token)) throw Object.assign(new Error("a token has only ASCII characters"), { code: "unauthorized" });
   const headers = new Headers({ Authorization: `Bearer ${token}` });
   const timeout = AbortSignal.timeout(1000 * (timeoutSeconds + RESPONSE_MARGIN_SECONDS));
   const signal = abortSignal ? AbortSignal.any([timeout, abortSignal]) : timeout;
   const url = `v1/${path}${path.includes("?") ? "&" : "?"}timeout=${timeoutSeconds}s`;
-  const response = await fetch(url, { headers, signal }).catch(() => {
+  const response = await fetch(url, { method, headers, signal }).catch(() => {
     throw new Error("the server does not respond");
   });
   if (!response.ok) {

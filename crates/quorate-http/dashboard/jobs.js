@@ -60,12 +60,13 @@ export function renderJobs(jobs, selectedId, { parties }) {
   const restatedIds = new Set(jobs.filter((job) => job.state === "finished").map((job) => job.restated_job));
   const createRestatementBadge = ({ id, restated_job: source }) =>
     source ? createBadge("neutral", `restates ${source}`) : restatedIds.has(id) && createBadge("warning", "restated");
+  const createSourceBadge = ({ inputs_from: source }) => (source ? createBadge("neutral", `follows up ${source}`) : null);
   const rows = matches.map((job) =>
     createElement(
       job.id === selectedId ? "tr.selected" : "tr",
       { key: job.id },
       createElement("td.name", {}, createJobLink(job.id)),
-      createElement("td", {}, createStateBadge(job), createRestatementBadge(job)),
+      createElement("td", {}, createStateBadge(job), createRestatementBadge(job), createSourceBadge(job)),
       createInputCell(job),
       createLayerCell(job, largestLayer),
       createBankCell([...new Set([...parties, ...job.committee])], job.committee),

@@ -3,6 +3,7 @@
 import { buildJobPath, fetchJson, fetchResponse } from "./api.js";
 import { MAX_LISTED_BANK_COUNT, listLateBanks, mergeBanks, renderBanks, summarizeBanks, summarizeStaleInputs } from "./banks.js";
 import { createBadge, createElement, createJobLink, createTable, formatCount, formatTime, replaceContent } from "./dom.js";
+import { loadDrillDown } from "./follow_ups.js";
 import { createStateBadge, isAwaitingOpening } from "./jobs.js";
 import { findCorrectingBank } from "./restatements.js";
 import { getSeriesName, readFragment, writeFragment } from "./selection.js";
@@ -85,6 +86,7 @@ function renderDetails({ job, newerJob, lastResult, restatements, specification 
     ["Plan", job.plan_digest?.slice(0, 16)],
     ["Failure", !job.is_cancelled && job.failure],
     ["Last result", lastResult && createRelatedLink(lastResult.id)],
+    ["Inputs from", job.inputs_from && createJobLink(job.inputs_from)],
     ["Restates", summary?.restated_job && createCorrectionLink(summary.restated_job, job, summary.correcting_bank)],
     ["Restated by", createRestatementLinks(restatements.filter(({ state }) => state === "finished"))],
     ["Pending restatement", createRestatementLinks(restatements.filter(({ state }) => state !== "finished"))],
@@ -239,7 +241,7 @@ function formatUtilization({ total_exposure: total, limit }) {
   return `${formatAmount(String((10_000n * dividend) / divisor).replace(/..$/, ".$&"))}%`;
 }
 
-function createReport(id, result, options, signal) {
+function createReport(id, result, options, { notes, createButton }, signal) {
   const { rows } = result;
   const createRow = (row) =>
     createElement(
@@ -251,6 +253,7 @@ function createReport(id, result, options, signal) {
       createElement("td.number", {}, formatAmount(row.total_exposure)),
       row.limit ? createElement("td.number.muted", {}, formatAmount(row.limit)) : [],
       options.rank_by ? createElement("td.number", {}, formatUtilization(row)) : [],
+      createButton ? createElement("td", {}, createButton(row)) : [],
     );
   const [table, count] = [createElement("div.scroll"), createElement("small")];
   const showRows = (query) => {
@@ -259,6 +262,7 @@ function createReport(id, result, options, signal) {
     const idHeading = options.group_count !== null || options.group_by ? "Group ID" : "ID";
     const headings = [">Rank", "Name", idHeading, ">Total exposure", ...(options.above ? [">Limit"] : [])];
     if (options.rank_by) headings.push(">Utilization");
+    if (createButton) headings.push("Follow-up");
     table.replaceChildren(createTable(headings, matches.slice(0, TABLE_ROW_COUNT).map(createRow)));
     const truncation = matches.length > TABLE_ROW_COUNT ? `; the first ${TABLE_ROW_COUNT} are shown` : "";
     count.textContent = (query ? `${matches.length} of ` : "") + formatCount(rows.length, "row") + truncation;
@@ -292,17 +296,20 @@ function createReport(id, result, options, signal) {
   const omissions = describeSkippedIds("The report", result.skipping_banks, result.possibly_skipping_banks).join(" ");
   const warning = createElement("p.note.warning", { id: "omissions", hidden: !omissions }, omissions);
   const changes = hasPredecessor(id) ? [createChanges(id, result.report, signal)] : [];
-  return [heading, error, warning, note, createElement("div.columns", {}, table, chart), ...changes];
+  return [heading, error, warning, note, ...notes, createElement("div.columns", {}, table, chart), ...changes];
 }
 
 /** Downloads the report at `path` and returns its content. A failed job is final, so it is not an error. */
-async function fetchReport(id, path, options, signal) {
+async function fetchReport({ id, specification, organization }, path, options, signal) {
+  const loadControls = () => loadDrillDown(specification.job.inputs_from ?? id, options, organization, signal);
   try {
     const result = await fetchJson(path, DOWNLOAD_TIMEOUT_SECONDS, signal);
-    return signal.aborted ? [] : createReport(id, result, options, signal);
+    const controls = await loadControls();
+    return signal.aborted ? [] : createReport(id, result, options, controls, signal);
   } catch (error) {
     if (error.code !== "job_failed") throw error;
-    // The parties would learn that a total has overflowed if the request for the changes were omitted.
+    // The parties would learn that a total has overflowed if the requests for the budget and the changes were omitted.
+    await loadControls();
     if (hasPredecessor(id)) createChanges(id, options.name, signal);
     return [createNote(`The report cannot be loaded: ${error.message}.`, "error")];
   }
@@ -327,7 +334,7 @@ function createReportChoice(current, reports, options) {
     area.replaceChildren(createNote("Loading…"));
     try {
       const path = buildJobPath(current.id, `result?${new URLSearchParams({ report: report.name, wait: true })}`);
-      const content = await fetchReport(current.id, path, { ...options, ...report }, signal);
+      const content = await fetchReport(current, path, { ...options, ...report }, signal);
       if (!signal.aborted) area.replaceChildren(...content);
     } catch (error) {
       if (signal.aborted) return;
@@ -355,8 +362,8 @@ function describeState(job) {
 }
 
 /** Returns the content of the report area. */
-async function loadReport(current, organization) {
-  const { id, specification, controller } = current;
+async function loadReport(current) {
+  const { id, specification, organization, controller } = current;
   if (!specification.job.recipients.includes(organization.name)) {
     return [createNote(`${organization.name} is not a recipient of this job's result.`)];
   }
@@ -371,7 +378,7 @@ async function loadReport(current, organization) {
     return [createElement("p.error", {}, text, createJobLink(id), ".")];
   }
   if (reports) return createReportChoice(current, reports, specification.report);
-  return fetchReport(id, buildJobPath(id, "result"), specification.report, controller.signal);
+  return fetchReport(current, buildJobPath(id, "result"), specification.report, controller.signal);
 }
 
 function showReport(...content) {
@@ -403,7 +410,7 @@ export function renderUnknownJob(id, cause) {
 
 /** Shows `job`, with links to `relatedJobs`. Each poll calls it, which also retries a failed download. */
 export async function renderSelectedJob(job, relatedJobs, organization) {
-  const current = Object.assign(selectJob(job.id, createNote("Loading…")), { job, ...relatedJobs });
+  const current = Object.assign(selectJob(job.id, createNote("Loading…")), { job, organization, ...relatedJobs });
   renderDetails(current);
   current.retryReport?.();
   if (current.isLoading || current.hasReport) return;
@@ -420,7 +427,7 @@ export async function renderSelectedJob(job, relatedJobs, organization) {
     if (job.state === "finished" && job.has_quorum === false) {
       content = [createNote("The report cannot be loaded until a quorum is back.", "error")];
     } else if (job.state === "finished" || hasStartedSet) {
-      content = await loadReport(current, organization);
+      content = await loadReport(current);
       current.hasReport = true;
     }
   } catch (error) {

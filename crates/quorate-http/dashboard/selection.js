@@ -3,7 +3,7 @@
 import { buildJobPath, fetchJson } from "./api.js";
 
 export const getSeriesName = (id) => id.split("@")[0];
-const isOriginalResult = (job) => job.has_result && !job.restated_job;
+const isOriginalResult = (job) => job.has_result && !job.restated_job && !job.inputs_from;
 
 /** Returns the job and the report that the fragment `#ID` or `#ID/REPORT` names. */
 export function readFragment() {

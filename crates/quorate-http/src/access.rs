@@ -19,9 +19,10 @@ use crate::token::{Token, hash_bearer_token};
 /// The route whose stream reports an error in its last line.
 const RESULT_STREAM_ROUTE: &str = "/v1/jobs/{id}/results";
 /// The query parameters that name the object of a request. Others can hold an amount.
-const LOGGED_PARAMETERS: [&str; 8] = [
+const LOGGED_PARAMETERS: [&str; 9] = [
     "report",
     "new_id",
+    "inputs_from",
     "bank",
     "fingerprint",
     "role",
@@ -54,6 +55,7 @@ impl Permission {
             "/v1/organization" | "/v1/cluster" | "/v1/roster" | "/v1/jobs" if is_read => {
                 Self::ReadStatus
             }
+            "/v1/follow-ups" | "/budget" if is_read => Self::ReadStatus,
             "" | "/trace" | "/specification" | "/counterparties" | "/program" if is_read => {
                 Self::ReadStatus
             }

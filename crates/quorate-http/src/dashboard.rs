@@ -15,7 +15,7 @@ macro_rules! embed_file {
 }
 
 /// The path, the content type and the content of each file.
-const FILES: [(&str, &str, &str); 15] = [
+const FILES: [(&str, &str, &str); 16] = [
     (
         "/",
         "text/html; charset=utf-8",
@@ -34,6 +34,7 @@ const FILES: [(&str, &str, &str); 15] = [
     embed_file!("roster.js", SCRIPT_TYPE),
     embed_file!("jobs.js", SCRIPT_TYPE),
     embed_file!("report.js", SCRIPT_TYPE),
+    embed_file!("follow_ups.js", SCRIPT_TYPE),
     embed_file!("restatements.js", SCRIPT_TYPE),
 ];
 

@@ -229,6 +229,19 @@ impl Upload {
         Ok((program, body.counterparties.map(to_source)))
     }
 
+    /// Returns the program of a follow-up, or `None` for an empty body.
+    pub(crate) fn parse_follow_up_program(&self) -> Result<Option<CustomProgram>, ApiError> {
+        if self.bytes.is_empty() {
+            return Ok(None);
+        }
+        match self.parse_program()? {
+            (program, None) => Ok(Some(program)),
+            _ => Err(build_body_error(
+                "a follow-up takes no counterparties, since it has the list of its source",
+            )),
+        }
+    }
+
     pub(crate) fn parse_proposal(&self) -> Result<quorate_client::ProposalOptions, ApiError> {
         serde_json::from_slice(&self.bytes).map_err(build_body_error)
     }

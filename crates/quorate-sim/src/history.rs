@@ -275,6 +275,13 @@ pub enum EventKind {
         /// The bank that corrects its input.
         bank: BankId,
     },
+    /// A job was created as a follow-up.
+    FollowUpCreated {
+        /// The new job.
+        job: String,
+        /// The job whose inputs it uses.
+        source_job: String,
+    },
     /// A party has deleted data that a retained job needs.
     NeededDataDeleted {
         /// The party.
@@ -361,11 +368,11 @@ pub enum EventKind {
 /// an [`EventKind::LateInputUsed`] for each late one, and [`EventKind::SuppliersReported`].
 pub fn list_plan_events(plan: &Plan) -> Vec<EventKind> {
     let id = plan.job.get_id();
-    let series = (plan.job.get_specification().get_restatement())
-        .map_or(&id, |restatement| &restatement.source);
+    let series = plan.job.get_specification().get_source().unwrap_or(&id);
     let build_event = |(bank, input): (u16, &Option<InputRecord>)| {
         let occurrence = input.as_ref()?.occurrence;
-        (occurrence != id.get_occurrence()).then(|| EventKind::InputCarried {
+        let is_follow_up = plan.job.get_specification().get_follow_up().is_some();
+        (is_follow_up || occurrence != id.get_occurrence()).then(|| EventKind::InputCarried {
             job: id.to_string(),
             bank: BankId(bank),
             source_job: series.with_occurrence(occurrence).to_string(),

@@ -46,6 +46,10 @@ pub struct JobScript {
     pub restatement_delay: Option<Duration>,
     /// Whether the banks' policies accept any amendment and restatement.
     pub allows_corrections: bool,
+    /// For each follow-up of this set, the time from the result to its creation.
+    pub follow_up_delays: Vec<Duration>,
+    /// Whether the banks consent to follow-ups.
+    pub allows_follow_ups: bool,
     /// The job time without faults, if P3 is to be checked.
     pub no_fault_time: Option<Duration>,
     /// See [`crate::history::EventKind::ClosingTimeExcluded`].
@@ -131,6 +135,8 @@ impl JobScript {
             restatement: None,
             restatement_delay: None,
             allows_corrections: false,
+            follow_up_delays: Vec::new(),
+            allows_follow_ups: false,
             no_fault_time: None,
             excluded_closing_time: None,
             submission_time: None,

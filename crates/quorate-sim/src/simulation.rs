@@ -216,6 +216,8 @@ impl Simulation {
         if script.restatement.is_some() {
             (self.oracle.0).insert(script.get_restatement_id(), script.clone());
         }
+        let follow_ups = script.list_follow_ups().into_iter();
+        (self.oracle.0).extend(follow_ups.map(|follow_up| (follow_up.id.clone(), follow_up)));
         self.clients.spawn_task(self.get_workload().run_job(script));
     }
 

@@ -22,6 +22,7 @@ use quorate_types::time::Timestamp;
 use crate::altered_client::{Forgeries, alter_client};
 use crate::client_runtime::{ClientRuntime, SimulatedEnvironment};
 use crate::event::START_TIMESTAMP;
+use crate::follow_ups::MAX_FOLLOW_UP_COUNT;
 use crate::history::{EventKind, Submission, SubmitOutcome, list_plan_events};
 use crate::list_variant::{ListVariant, build_name};
 use crate::needed_data::Specifications;
@@ -58,6 +59,10 @@ impl Workload {
         if script.allows_corrections {
             self.policy.max_removed_percent = 100;
             self.policy.restatement_window_seconds = 3600;
+        }
+        if script.allows_follow_ups {
+            self.policy.follow_up_window_seconds = 3600;
+            self.policy.max_follow_up_count = MAX_FOLLOW_UP_COUNT;
         }
     }
 
@@ -134,6 +139,9 @@ impl Workload {
         let has_result = self.fetch_result(script.id.clone()).await;
         for submission in script.late_submissions.clone() {
             (self.runtime).spawn_task(self.clone().submit_late_input(script.clone(), submission));
+        }
+        for follow_up in script.list_follow_ups().into_iter().filter(|_| has_result) {
+            (self.runtime).spawn_task(self.clone().run_follow_up(script.id.clone(), follow_up));
         }
         if has_result && let Some(correction) = script.restatement.clone() {
             if let Some(delay) = script.restatement_delay {
@@ -386,7 +394,7 @@ impl Workload {
     }
 
     /// Records the progress of a job. That of a set is the sum over its `reports`.
-    async fn poll_status(self, id: JobId, reports: Vec<Option<u8>>) {
+    pub async fn poll_status(self, id: JobId, reports: Vec<Option<u8>>) {
         let client = self.start_risk_desk();
         let ids = Vec::from_iter(reports.into_iter().map(|report| id.with_report(report)));
         let count_state = |statuses: &[JobStatus], state| {

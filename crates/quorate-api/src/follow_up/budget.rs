@@ -5,14 +5,13 @@
 
 use std::collections::BTreeMap;
 
-use quorate_types::ids::{Digest, MemberId};
+use quorate_types::ids::{Digest, MemberId, encode_value};
 use quorate_types::roster::Roster;
 use quorate_types::signed::Signed;
 use quorate_types::time::Timestamp;
 use serde::{Deserialize, Serialize};
 
 use super::{FollowUp, FollowUpRefusal};
-use crate::job_id::JobId;
 use crate::plan::{InputRecord, Plan};
 use crate::specification::Definition;
 
@@ -124,14 +123,13 @@ impl SpentBudget {
         Self(entries.collect())
     }
 
-    /// Returns the time of each follow-up. An entry that repeats an earlier one, which only an altered party
-    /// proposes, spends nothing.
+    /// Returns the time of each follow-up. An entry that pays for the same definitions as an earlier one, which only
+    /// an altered party proposes, spends nothing.
     fn list_times(&self) -> Vec<Timestamp> {
         let times = self.0.iter().filter_map(|BudgetEntry { definition, .. }| {
             let specification = &definition.value.specification;
             let follow_up = specification.get_follow_up()?;
-            let key: (&JobId, MemberId, &JobId) =
-                (&specification.id, definition.signer, &follow_up.source);
+            let key = encode_value(&(definition.signer, &specification.id, &specification.origin));
             Some((key, follow_up.get_time(definition.value.created_at)))
         });
         BTreeMap::from_iter(times).into_values().collect()

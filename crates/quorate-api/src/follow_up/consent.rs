@@ -3,14 +3,16 @@
 use std::time::Duration;
 
 use quorate_circuit::Program;
+use quorate_circuit::custom::{ListOperation, Operation};
 use quorate_circuit::report::compute_gross_limit;
+use quorate_math::Field;
 use quorate_types::ids::Digest;
 use quorate_types::time::Timestamp;
 use serde::{Deserialize, Serialize};
 
 use crate::limits::MAX_DURATION;
 use crate::plan::InputRecord;
-use crate::policy::{Policy, PolicyViolation};
+use crate::policy::{Policy, PolicyViolation, count_report_rows};
 use crate::specification::JobInstance;
 
 /// The part of [`crate::input_terms::InputTerms`] that allows follow-ups. Its policy limits each of them.
@@ -27,6 +29,35 @@ pub struct FollowUpConsent {
     pub gross_limit_hundredths: Option<u64>,
     /// [`Policy::programs`].
     pub programs: Vec<Digest>,
+    /// In an input to a user's program, the digest of its declarations of inputs, which every follow-up must have.
+    pub declarations: Option<Digest>,
+    /// The number of rows of an input by ID. The parties read only as many as a program names, which would select a subset.
+    pub row_count: Option<usize>,
+}
+
+/// Returns [`FollowUpConsent::row_count`].
+fn count_input_rows(program: &Program) -> Option<usize> {
+    match program {
+        Program::Custom(program) => Some(program.get_list()?.get_content()?.row_count),
+        _ => count_report_rows(program).map(|(row_count, _)| row_count),
+    }
+}
+
+/// Returns [`FollowUpConsent::declarations`]. They determine the parts of each input and the ranges that it has proven.
+fn digest_declarations(program: &Program) -> Option<Digest> {
+    let Program::Custom(program) = program else {
+        return None;
+    };
+    let operations = program.get_source().operations.iter();
+    let inputs = operations.filter(|operation| {
+        matches!(
+            operation,
+            Operation::Input(_) | Operation::List(ListOperation::Input(_))
+        )
+    });
+    let declarations = (program.get_field() == Field::Binary, Vec::from_iter(inputs));
+    (program.get_report_inputs().is_none())
+        .then(|| Digest::from_value("quorate v6 input declarations", &declarations))
 }
 
 /// Returns the rounding unit of each report of `program`. A user's program rounds nothing.
@@ -56,6 +87,8 @@ impl FollowUpConsent {
             programs: (policy.programs.iter())
                 .filter_map(|text| text.parse().ok())
                 .collect(),
+            declarations: digest_declarations(program),
+            row_count: count_input_rows(program),
         })
     }
 
@@ -99,11 +132,11 @@ impl InputRecord {
         {
             return Err(PolicyViolation::FollowUpRounding);
         }
-        match program {
-            Program::Custom(_) => Err(PolicyViolation::Program(
-                job.get_specification().get_program_digest().to_string(),
-            )),
-            _ => Ok(()),
-        }
+        // A map between two lists has the length of each.
+        let has_all_rows = self.find_changed_rows(job, program).is_some()
+            || consent.row_count == count_input_rows(program);
+        (has_all_rows && consent.declarations == digest_declarations(program))
+            .then_some(())
+            .ok_or(PolicyViolation::FollowUpInputs)
     }
 }

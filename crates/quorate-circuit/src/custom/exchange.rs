@@ -115,11 +115,20 @@ impl CustomProgram {
         view: usize,
         elements: &[u8],
     ) -> Result<Vec<OutputArray>, ProgramError> {
-        let integers = match self.get_field() {
+        let mut integers = match self.get_field() {
             Field::Prime => decode_integers(elements).ok_or(ProgramError::MalformedOutput)?,
             Field::Binary => elements.iter().map(|&bit| bit.into()).collect(),
         };
-        if let Some(bank) = self.find_invalid_bank(view, &integers) {
+        if self.get_report_inputs().is_some() {
+            match integers.pop() {
+                Some(1) => {}
+                Some(0) => {
+                    let cause = "a saved amount is outside the range that the program declares";
+                    return Err(ProgramError::InvalidInput(cause.to_owned()));
+                }
+                _ => return Err(ProgramError::MalformedOutput),
+            }
+        } else if let Some(bank) = self.find_invalid_bank(view, &integers) {
             return Err(ProgramError::InputOutOfRange(bank.clone()));
         }
         let mut rest = integers.as_slice();

@@ -42,6 +42,7 @@ mod lowering;
 mod plans;
 mod program;
 mod reference;
+mod report_inputs;
 mod shape;
 mod typing;
 mod unproven_inputs;
@@ -60,6 +61,7 @@ pub use list::{
     RankFormula,
 };
 pub use program::{CustomProgram, MAX_OPERATION_COUNT};
+pub use report_inputs::ReportInputs;
 pub use shape::MAX_ELEMENT_COUNT;
 
 pub use crate::integer::MAX_MAGNITUDE;

@@ -12,7 +12,7 @@ use super::filtered::FilteredPlan;
 use super::plans::{MIN_CONVERTED_COUNT, Plans};
 use super::typing::{TypeTable, check_condition, validate_name};
 use super::unproven_inputs::RangeTests;
-use super::{ArrayType, Definition, Input, Operation, Output, ProgramList};
+use super::{ArrayType, Definition, Input, Operation, Output, ProgramList, ReportInputs};
 use crate::stage::{Release, Stage, Step};
 use crate::{CostEstimate, Phase, ProgramContext, ProgramError};
 
@@ -55,6 +55,8 @@ pub(super) struct Interface {
     pub bank_inputs: Vec<Vec<usize>>,
     /// In ascending order. The index of a recipient is the index of its view.
     pub recipients: Vec<String>,
+    /// See [`CustomProgram::for_report_inputs`].
+    pub report_inputs: Option<ReportInputs>,
 }
 
 impl TryFrom<Definition> for CustomProgram {
@@ -73,14 +75,32 @@ impl CustomProgram {
         definition: Definition,
         bank_indices: Vec<usize>,
     ) -> Result<Self, ProgramError> {
-        let interface = Interface {
+        Self::from_interface(Interface {
             bank_indices,
             ..Interface::new(definition)?
-        };
+        })
+    }
+
+    fn from_interface(interface: Interface) -> Result<Self, ProgramError> {
         Ok(Self {
             plans: Plans::new(&interface, MIN_CONVERTED_COUNT)?,
             interface: Arc::new(interface),
         })
+    }
+
+    /// Returns the same program for the inputs of a report. The serialized form is the same, so the specification of a
+    /// job records the choice.
+    pub fn for_report_inputs(&self) -> Result<Self, ProgramError> {
+        Self::from_interface(Interface {
+            bank_indices: self.interface.bank_indices.clone(),
+            report_inputs: Some(ReportInputs::from_interface(&self.interface)?),
+            ..Interface::new(self.get_source().clone())?
+        })
+    }
+
+    /// Returns what the program reads of its inputs, if they are those of a report.
+    pub fn get_report_inputs(&self) -> Option<ReportInputs> {
+        self.interface.report_inputs
     }
 
     /// Returns the same program, which with PRSS converts to bits for every operation of at least
@@ -256,10 +276,8 @@ impl CustomProgram {
         self.require_inputs(|bank| context.included_banks.contains(&bank))
     }
 
-    pub(super) fn require_inputs(
-        &self,
-        is_included: impl Fn(usize) -> bool,
-    ) -> Result<(), ProgramError> {
+    /// Checks that `is_included` selects the index of every bank that has an input without a default.
+    pub fn require_inputs(&self, is_included: impl Fn(usize) -> bool) -> Result<(), ProgramError> {
         for (bank, name) in self.iter_banks() {
             if let Some(input) = self.iter_inputs(bank).find(|input| input.default.is_none())
                 && !is_included(bank)
@@ -332,6 +350,7 @@ impl Interface {
             bank_indices: Vec::from_iter(0..banks.len()),
             bank_inputs,
             recipients: recipients.into_iter().cloned().collect(),
+            report_inputs: None,
             definition,
             list,
         };

@@ -1,7 +1,7 @@
 //! Comparison, division and bit decomposition of vectors of any length.
 
 use super::masking::{DIGIT_BIT_COUNT, MASK_BIT_COUNT, MaskedIntegers};
-use super::{combine_values, count_bits};
+use super::{combine_values, count_bits, test_outside_range};
 use crate::Builder;
 use crate::planner::{Planner, TaskCost, Vector};
 use crate::stage::NodeId;
@@ -67,6 +67,22 @@ impl Planner {
         let square_sum = self.multiply_matrices(quotients, quotients, [1, 1, quotients.length, 1]);
         let is_inside = self.test_zero(square_sum, MAX_DIFFERENCE);
         self.combine_vectors(&[(-1, is_inside)], 1)
+    }
+
+    /// Returns one element: whether every element of `value` is within `range`, which must exclude some field element.
+    pub fn test_all_inside(&mut self, value: Vector, range: [i64; 2]) -> Vector {
+        let shift_cost = get_tree_cost(count_bits(MAX_SPAN));
+        let cost = TaskCost::new(
+            3 * shift_cost.layer_count,
+            2 * shift_cost.intermediate_count,
+        );
+        let is_outside = self.join_chunks(&[value], MAX_CHUNK_LENGTH / 2, |planner, chunks| {
+            planner.add_task(chunks, &[1], cost, move |builder, nodes| {
+                vec![test_outside_range(builder, nodes[0], range)]
+            })
+        })[0];
+        let count = self.sum_axis(is_outside, is_outside.length, 1);
+        self.test_zero(count, is_outside.length as u64)
     }
 
     /// Returns the bits of `value + offset`, the least significant first. That sum must be from 0

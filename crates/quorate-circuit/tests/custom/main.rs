@@ -9,6 +9,7 @@ mod limits;
 mod lists;
 mod long_vectors;
 mod refusals;
+mod report_inputs;
 mod reshared_inputs;
 mod row_order;
 mod unproven_inputs;

@@ -35,7 +35,7 @@ impl<E: Environment> Client<E> {
         deadline: Timestamp,
     ) -> Result<FollowUpBudget, ClientError> {
         self.follow_epochs(|client| async move {
-            let read_source = async |source| read_budget(&client, source, deadline).await;
+            let read_source = |source| read_budget(&client, source, deadline);
             read_finished(&client, source, read_source, deadline).await
         })
         .await

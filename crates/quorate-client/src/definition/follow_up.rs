@@ -10,8 +10,8 @@ use quorate_api::refusal::Refusal;
 use quorate_api::request::{RequestBody, ResponseBody};
 use quorate_api::specification::{Definition, JobInstance, Specification, decode_table};
 use quorate_circuit::Program;
-use quorate_circuit::report::ReportParameters;
-use quorate_files::{KeptColumns, ReportDefinition};
+use quorate_circuit::custom::{CustomProgram, ListContent, ProgramList};
+use quorate_files::{KeptColumns, ListFile, ReportDefinition};
 use quorate_types::ids::{BankId, PartyId};
 use quorate_types::signed::Signed;
 use quorate_types::time::Timestamp;
@@ -46,6 +46,9 @@ pub struct FollowUpOptions {
     #[serde(default, deserialize_with = "split_names")]
     #[param(value_type = Option<String>)]
     pub recipients: Vec<String>,
+    /// A program in place of `reports`, whose digest every bank has approved.
+    #[serde(skip)]
+    pub program: Option<CustomProgram>,
 }
 
 impl FollowUpOptions {
@@ -56,6 +59,16 @@ impl FollowUpOptions {
             reports: Some(reports.to_owned()),
             top: None,
             recipients: Vec::new(),
+            program: None,
+        }
+    }
+
+    /// Returns the options of a follow-up that runs `program`.
+    pub fn with_program(inputs_from: JobId, program: CustomProgram) -> Self {
+        Self {
+            reports: None,
+            program: Some(program),
+            ..Self::with_reports(inputs_from, "")
         }
     }
 
@@ -65,43 +78,114 @@ impl FollowUpOptions {
         source: &Job,
         columns: &KeptColumns,
     ) -> Result<JobParameters, ClientError> {
-        let reports = (self.reports)
-            .ok_or_else(|| build_error("inputs_from", "it requires reports or a program"))?;
-        let definitions = ReportDefinition::parse_file("reports", reports.as_bytes())?;
-        let (rules, group_columns): (&ReportParameters, Vec<_>) = match &*source.program {
-            Program::Report(report) => (report, Vec::new()),
-            Program::ReportSet(set) => {
-                let columns =
-                    (set.reports.iter()).filter_map(|report| report.group_column.as_deref());
-                (&set.reports[0].parameters, columns.collect())
+        let parameters = match (self.reports, self.program, self.top) {
+            (Some(reports), None, top) => build_reports(id, (source, columns), &reports, top)?,
+            (None, Some(program), None) => bind_program(id, (source, columns), program)?,
+            (None, Some(_), Some(_)) => {
+                return Err(build_error("top", "it applies only to a report"));
             }
-            Program::Custom(_) => return Err(ClientError::NotReport(source.get_id())),
+            _ => {
+                return Err(build_error(
+                    "inputs_from",
+                    "it requires either reports or a program",
+                ));
+            }
         };
-        let list_name = format!("the list of job {}", source.get_id());
-        let list = (
-            &*list_name,
-            &**source
-                .counterparties
-                .as_ref()
-                .ok_or_else(|| ClientError::NotReport(source.get_id()))?,
-        );
-        let list = columns.resolve_reports(list, &group_columns, definitions)?;
-        list.check_currency(source.instance.get_specification().currency.as_deref())?;
-        let options = ReportOptions {
-            top_count: self.top.unwrap_or(ReportOptions::default().top_count),
-            has_all_totals: false,
-            rounding_unit_hundredths: rules.rounding_unit_hundredths,
-            is_floored: rules.is_floored,
-        };
-        let mut parameters = JobParameters::new_report(id, list, &options)?;
-        if let Program::Report(report) = &mut parameters.program {
-            report.holder_rule = rules.holder_rule;
-        }
         Ok(JobParameters {
             recipients: self.recipients,
             ..parameters
         })
     }
+}
+
+/// Returns the list of the report or set `source`, with the reports of `definitions`.
+fn resolve_reports(
+    (source, columns): (&Job, &KeptColumns),
+    definitions: Vec<ReportDefinition>,
+) -> Result<ListFile, ClientError> {
+    let reports = match &*source.program {
+        Program::ReportSet(set) => &set.reports[..],
+        _ => &[],
+    };
+    let group_columns = Vec::from_iter(
+        reports
+            .iter()
+            .filter_map(|report| report.group_column.as_deref()),
+    );
+    let list = (&*name_list(source), &**source.require_counterparties()?);
+    let list = columns.resolve_reports(list, &group_columns, definitions)?;
+    list.check_currency(source.instance.get_specification().currency.as_deref())?;
+    Ok(list)
+}
+
+fn name_list(source: &Job) -> String {
+    format!("the list of job {}", source.get_id())
+}
+
+fn build_reports(
+    id: JobId,
+    (source, columns): (&Job, &KeptColumns),
+    reports: &str,
+    top: Option<usize>,
+) -> Result<JobParameters, ClientError> {
+    let rules = match &*source.program {
+        Program::Report(report) => report,
+        Program::ReportSet(set) => &set.reports[0].parameters,
+        Program::Custom(_) => return Err(ClientError::NotReport(source.get_id())),
+    };
+    let definitions = ReportDefinition::parse_file("reports", reports.as_bytes())?;
+    let list = resolve_reports((source, columns), definitions)?;
+    let options = ReportOptions {
+        top_count: top.unwrap_or(ReportOptions::default().top_count),
+        has_all_totals: false,
+        rounding_unit_hundredths: rules.rounding_unit_hundredths,
+        is_floored: rules.is_floored,
+    };
+    let mut parameters = JobParameters::new_report(id, list, &options)?;
+    if let Program::Report(report) = &mut parameters.program {
+        report.holder_rule = rules.holder_rule;
+    }
+    Ok(parameters)
+}
+
+fn bind_program(
+    id: JobId,
+    (source, columns): (&Job, &KeptColumns),
+    program: CustomProgram,
+) -> Result<JobParameters, ClientError> {
+    let bound = match (program.get_list(), &*source.program) {
+        (None, Program::Custom(_)) => program,
+        (None, _) => program.for_report_inputs()?,
+        (Some(list), Program::Custom(other)) => program.bind_list(select_content(list, other)?)?,
+        (Some(list), _) => {
+            resolve_reports((source, columns), ReportDefinition::list_for_program(list))?
+                .bind_program(&name_list(source), &program)?
+        }
+    };
+    Ok(JobParameters {
+        counterparties: source.counterparties.clone(),
+        ..JobParameters::new(id, Program::Custom(bound))
+    })
+}
+
+/// Returns what `list` reads of the columns of the program `source`, which keeps no others.
+fn select_content(list: &ProgramList, source: &CustomProgram) -> Result<ListContent, ClientError> {
+    let (source, content) = (source.get_list())
+        .and_then(|source| Some((source, source.get_content()?)))
+        .ok_or_else(|| build_error("program", "it has a list, and the source has none"))?;
+    let mut content = content.clone();
+    let find_place_count = |list: &ProgramList, name: &str| {
+        let mut columns = list.iter_number_columns();
+        Some(
+            columns
+                .find(|column| column.name == name)?
+                .decimal_place_count,
+        )
+    };
+    (content.numbers)
+        .retain(|name, _| find_place_count(list, name) == find_place_count(source, name));
+    (content.groups).retain(|name, _| list.iter_group_columns().any(|(other, _)| other == name));
+    Ok(content)
 }
 
 /// Returns the parameters of the follow-up `id`.
@@ -111,7 +195,7 @@ pub(crate) async fn build_follow_up<E: Environment>(
     options: FollowUpOptions,
     deadline: Timestamp,
 ) -> Result<JobParameters, ClientError> {
-    let read_plan = async |source| read_source_plan(client, &source, deadline).await;
+    let read_plan = |source| read_source_plan(client, source, deadline);
     let (party, plan) = read_finished(client, &options.inputs_from, read_plan, deadline).await?;
     let (source, columns) = tokio::try_join!(
         download_job(client, party, plan.job.clone(), deadline),
@@ -126,10 +210,10 @@ pub(crate) async fn build_follow_up<E: Environment>(
 }
 
 /// Calls `read_source` with `id`, or with the newest result if that is the ID of a series.
-pub(crate) async fn read_finished<E: Environment, T>(
+pub(crate) async fn read_finished<E: Environment, T, F: Future<Output = Result<T, ClientError>>>(
     client: &Client<E>,
     id: &JobId,
-    read_source: impl AsyncFn(JobId) -> Result<T, ClientError>,
+    read_source: impl Fn(JobId) -> F,
     deadline: Timestamp,
 ) -> Result<T, ClientError> {
     match read_source(id.clone()).await {
@@ -146,10 +230,10 @@ pub(crate) async fn read_finished<E: Environment, T>(
 /// Returns a plan of `id` that t+1 parties describe alike, and a party that has sent it.
 async fn read_source_plan<E: Environment>(
     client: &Client<E>,
-    id: &JobId,
+    id: JobId,
     deadline: Timestamp,
 ) -> Result<(PartyId, Plan), ClientError> {
-    let request = RequestBody::GetSourcePlan(id.clone());
+    let request = RequestBody::GetSourcePlan(id);
     let mut exchange = Exchange::start_request(client, "reading the source", request, deadline);
     let mut answers: Vec<(PartyId, Plan)> = Vec::new();
     loop {

@@ -170,8 +170,10 @@ fn build_export_verdict(export: Result<VerifiedExport, AuditError>) -> AuditVerd
 fn describe_document(document: &AuditDocument, usage: Option<InputUsage>) -> String {
     let id = &document.job.id;
     if let Some(plan) = &document.plan {
+        let source = (document.job.inputs_from.iter()).map(|id| format!(" on the inputs of {id}"));
+        let source = String::from_iter(source);
         return format!(
-            "certificate of job {id}, plan {}\n  included banks: {}\n  stale banks: {}\n  absent banks: {}",
+            "certificate of job {id}{source}, plan {}\n  included banks: {}\n  stale banks: {}\n  absent banks: {}",
             plan.digest,
             format_banks(&plan.included_banks),
             format_banks(&plan.stale_banks),

@@ -77,7 +77,7 @@ impl JobResult {
     pub fn to_outputs(&self) -> Result<Vec<OutputArray>, ClientError> {
         let program = self.job.require_custom_program()?;
         (program.decode_output(self.view, &self.output)).map_err(|error| match error {
-            ProgramError::InputOutOfRange(_) => {
+            ProgramError::InputOutOfRange(_) | ProgramError::InvalidInput(_) => {
                 ClientError::JobFailed(self.job.get_id(), JobFailure::Execution(error.to_string()))
             }
             error => error.into(),

@@ -149,11 +149,8 @@ async fn read_amended_list<'a>(
     let upload = state.read_upload(client, deadline, request).await?;
     let parse_upload = move || Ok((upload.to_list_source()?, upload.into_permit()));
     let (list, upload_permit) = state.run_blocking(client, deadline, parse_upload).await?;
-    let permit = state.amendment_permits.acquire();
-    let amendment_permit = client
-        .run_local_step("waiting for earlier amendments", deadline, permit)
-        .await?;
-    Ok((list, (upload_permit, amendment_permit)))
+    let list_permit = state.acquire_list_permit(client, deadline).await?;
+    Ok((list, (upload_permit, list_permit)))
 }
 
 /// Repeat a finished occurrence as a new job, in which one bank corrects its input

@@ -2,6 +2,7 @@
 
 mod audit;
 mod cluster;
+mod follow_ups;
 mod inputs;
 mod jobs;
 mod manifest;
@@ -65,8 +66,8 @@ pub(crate) struct ApiState {
     token_store: TokenStore,
     uploads: UploadBudget,
     blocking_permits: Arc<Semaphore>,
-    /// An amendment parses its list between two waits for the cluster, so it takes no blocking permit.
-    amendment_permits: Arc<Semaphore>,
+    /// An amendment or a follow-up parses its list between two waits for the cluster, so it takes no blocking permit.
+    list_permits: Arc<Semaphore>,
     submissions: SubmissionQueue,
 }
 
@@ -82,7 +83,7 @@ impl ApiState {
             token_store,
             uploads: UploadBudget::new(),
             blocking_permits: Arc::new(Semaphore::new(MAX_BLOCKING_TASK_COUNT)),
-            amendment_permits: Arc::new(Semaphore::new(MAX_BLOCKING_TASK_COUNT)),
+            list_permits: Arc::new(Semaphore::new(MAX_BLOCKING_TASK_COUNT)),
             submissions: SubmissionQueue::default(),
         }
     }
@@ -100,6 +101,15 @@ impl ApiState {
         client
             .run_local_step("reading the request body", deadline, upload)
             .await?
+    }
+
+    async fn acquire_list_permit(
+        &self,
+        client: &NetworkClient,
+        deadline: Timestamp,
+    ) -> Result<impl Send + use<'_>, ApiError> {
+        let step = "waiting for earlier amendments and follow-ups";
+        Ok((client.run_local_step(step, deadline, self.list_permits.acquire())).await?)
     }
 
     /// Runs `task`, whose time grows with the size of a file, off the I/O threads. After `deadline`,
@@ -132,6 +142,7 @@ pub(crate) fn build_router(state: ApiState, authenticator: Authenticator) -> Rou
         .merge(cluster::build_router())
         .merge(roster::build_router())
         .merge(jobs::build_router())
+        .merge(follow_ups::build_router())
         .merge(inputs::build_router())
         .merge(manifest::build_router())
         .merge(results::build_router())

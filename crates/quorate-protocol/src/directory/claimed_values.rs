@@ -148,7 +148,10 @@ impl ValueVerifier<'_> {
                         || follow_ups.find_paid_source(&definition).is_some())
             }),
             JobRegister::FollowUp { position } => {
-                follow_ups.verify_entry((id, position), value, now) == Some(true)
+                match follow_ups.verify_entry((id, position), value, now) {
+                    Some(false) => return Verdict::Plausible,
+                    outcome => outcome.is_some(),
+                }
             }
             JobRegister::Amendment { .. } => self.directory.verify_chain_value(id, value, now),
             JobRegister::Closing => match postcard::from_bytes(value) {

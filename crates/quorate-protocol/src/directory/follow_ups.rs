@@ -169,18 +169,22 @@ impl<'a> FollowUps<'a> {
         }))
     }
 
-    /// Returns the plan whose inputs the follow-up `definition` takes, or `Some(None)` if that is gone. Returns `None`
-    /// until this party knows that the follow-up is paid for.
+    /// Returns the plan whose inputs the follow-up `definition` takes, or `Some(None)` if that is gone or has failed.
+    /// Returns `None` until this party knows that the source has finished, and that the follow-up is paid for.
     pub(super) fn find_paid_source(
         &self,
         definition: &Signed<Definition>,
     ) -> Option<Option<&'a Plan>> {
         let (directory, specification) = (self.directory, &definition.value.specification);
         let id = &specification.get_follow_up()?.source;
-        if directory.check_not_deleted(id).is_err() || directory.archive.contains_job(id) {
+        if directory.check_not_deleted(id).is_err()
+            || directory.archive.contains_job(id)
+            || (directory.jobs.get(id))
+                .is_some_and(|job| job.has_ended() && job.get_failure().is_some())
+        {
             return specification.series.is_none().then_some(None);
         }
-        let source = &*directory.jobs.get(id)?.get_plan()?.value;
+        let source = self.find_source(id).ok()??;
         (matches_source(definition, source)
             && matches!(self.find_payment(definition, source), Ok(Payment::Paid)))
         .then_some(Some(source))
@@ -211,7 +215,8 @@ impl<'a> FollowUps<'a> {
         })
     }
 
-    /// Returns whether `value` is a signed follow-up that continues the chain of `id` at `position`.
+    /// Returns `None` unless `value` is a signed follow-up that continues the chain of `id` at `position`. Otherwise
+    /// returns whether this party would propose it at the wall time `now`, which an unaltered one may have done earlier.
     pub(super) fn verify_entry(
         &self,
         (id, position): (&JobId, u32),
@@ -226,15 +231,15 @@ impl<'a> FollowUps<'a> {
             Some(position) => Some(self.get_entry(id, position)?),
             None => None,
         };
-        Some(
-            follow_up.source.with_occurrence(None) == *id
-                && follow_up.get_time(created_at) <= now + MAX_CLOCK_SKEW
-                && self
-                    .directory
-                    .verify_definition(&specification.id, &definition)
-                && encode_value(&BudgetEntry::new(previous.as_ref(), definition.clone()).ok()?)
-                    == value,
-        )
+        let is_linked = follow_up.source.with_occurrence(None) == *id
+            && follow_up.get_time(created_at) <= now + MAX_CLOCK_SKEW
+            && (self.directory).verify_definition(&specification.id, &definition)
+            && encode_value(&BudgetEntry::new(previous.as_ref(), definition.clone()).ok()?)
+                == value;
+        is_linked.then(|| {
+            now <= created_at + MAX_CLOCK_SKEW
+                && matches!(self.check_creation(&definition, now), Ok(Payment::Due(due, _)) if due == position)
+        })
     }
 }
 

@@ -285,6 +285,7 @@ impl Directory {
             return;
         };
         job.record_outcome(now, failure);
+        (self.changed_jobs).extend(self.waiting_follow_ups.take_follow_ups(id));
         if job.has_ended() && !self.archive.contains_job(id) {
             let has_failed = job.get_failure().is_some();
             if has_failed || id.get_report().is_none() {

@@ -7,6 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use quorate_api::job_id::JobId;
 use quorate_api::specification::Origin;
+use quorate_circuit::custom::ReportInputs;
 use quorate_circuit::report::HolderRule;
 use quorate_circuit::{InputPart, Program};
 use quorate_component::action::CLIENT_PRIORITY;
@@ -57,6 +58,8 @@ pub(crate) struct InputLayouts {
     pub ranges: Vec<Vec<RangeClaim>>,
     /// The size of an input to a report, of which the parties need only the sum.
     pub summand_bytes: Option<usize>,
+    /// Whether a program reads such inputs one by one, so that each sum has one.
+    pub separates_banks: bool,
     /// It limits the number of inputs in one sum.
     pub holder_rule: Option<HolderRule>,
     /// See [`compute_size_delay`].
@@ -68,11 +71,17 @@ pub(crate) struct InputLayouts {
 impl InputLayouts {
     pub(super) fn from_program(program: &Program, roster: &Roster) -> Self {
         let banks = 0..roster.get_bank_count();
+        let report_inputs = match program {
+            Program::Custom(custom) => custom.get_report_inputs(),
+            _ => Some(ReportInputs::Totals),
+        };
+        let amounts =
+            (banks.clone()).find_map(|bank| program.get_input_layout(bank).into_iter().next());
         Self {
             ranges: Vec::from_iter(banks.clone().map(|bank| program.get_input_ranges(bank))),
             banks: banks.map(|bank| program.get_input_layout(bank)).collect(),
-            summand_bytes: (!matches!(program, Program::Custom(_)))
-                .then(|| program.get_input_layout(0)[0].get_size_bytes()),
+            summand_bytes: report_inputs.and(amounts).map(|part| part.get_size_bytes()),
+            separates_banks: report_inputs == Some(ReportInputs::Amounts),
             holder_rule: program.get_holder_rule(),
             size_delay: compute_size_delay(program),
             plan_bytes: estimate_plan_bytes(program),
@@ -435,6 +444,7 @@ fn compute_program_key(job: &Job) -> Digest {
         specification.has_signed_slots,
         specification.origin == Origin::Creation,
         job.get_report(),
+        (specification.get_follow_up()).map(|source| (&source.banks, source.has_report_inputs)),
     );
     Digest::from_value("quorate v1 decoded program", &fields)
 }

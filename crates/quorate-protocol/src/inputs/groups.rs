@@ -14,8 +14,9 @@ use crate::directory::Job;
 pub(super) fn find_rows_key(job: &Job, bank: usize, record: &InputRecord) -> Option<Digest> {
     // All inputs to a single job have its rows, and only some have terms.
     let rows = (record.occurrence.and(record.get_terms())).and_then(|terms| terms.rows);
-    let holder_rule = job.input_layouts.as_ref()?.holder_rule;
-    let batch_index = holder_rule.map(|rule| rule.get_batch_index(bank));
+    let layouts = job.input_layouts.as_ref()?;
+    let batch_index = (layouts.holder_rule.map(|rule| rule.get_batch_index(bank)))
+        .or(layouts.separates_banks.then_some(bank));
     (!is_earlier_tag(record.amounts_tag))
         .then(|| Digest::from_value("quorate v1 input rows", &(rows, batch_index)))
 }

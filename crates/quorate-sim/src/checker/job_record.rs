@@ -35,6 +35,8 @@ pub(super) struct JobRecord<'a> {
     pub lists: BTreeSet<ListVariant>,
     /// The source and the correcting bank of a restatement.
     pub restatement: Option<(&'a str, BankId)>,
+    /// The source of a follow-up.
+    pub followed_job: Option<&'a str>,
     /// The added banks that the job waits for, each with the time of its removal.
     pub added_banks: BTreeMap<BankId, Option<Duration>>,
     pub may_be_cancelled: bool,
@@ -219,6 +221,9 @@ pub(super) fn collect_jobs(history: &History) -> Jobs<'_> {
             }
             EventKind::ListReceived { job, list } => {
                 jobs.entry(job).or_default().lists.insert(*list);
+            }
+            EventKind::FollowUpCreated { job, source_job } => {
+                jobs.entry(job).or_default().followed_job = Some(source_job);
             }
             EventKind::OccurrenceRestated {
                 job,

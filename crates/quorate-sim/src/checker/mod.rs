@@ -5,6 +5,7 @@ mod carried_inputs;
 mod correct_output;
 mod corrections;
 mod durable_input;
+mod follow_ups;
 mod job_record;
 mod privacy;
 mod removed_banks;
@@ -89,6 +90,7 @@ pub fn check_history(history: &History, oracle: &impl Oracle) -> Vec<Violation> 
             Property::CorrectOutput,
             corrections::check_jobs(history, &jobs),
         ),
+        (Property::CorrectOutput, follow_ups::check_jobs(&jobs)),
         (
             Property::CorrectOutput,
             removed_banks::check_jobs(history, &jobs),

@@ -19,6 +19,7 @@ mod faults_during_changes;
 mod faulty_memory;
 mod filtered_programs;
 mod flag_keys;
+mod follow_ups;
 mod inherited_algorithms;
 mod inherited_layers;
 mod input_resharing;

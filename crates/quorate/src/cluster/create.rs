@@ -163,8 +163,8 @@ pub(super) fn create_client_config(
     let config = ClientConfig {
         membership: build_membership_config(options),
         policy: Policy {
-            follow_up_window_seconds: 3600,
-            max_follow_up_count: 8,
+            follow_up_window_seconds: if options.allows_follow_ups { 3600 } else { 0 },
+            max_follow_up_count: if options.allows_follow_ups { 8 } else { 0 },
             ..Policy::new_for_local_cluster().with_added_clients(roster)
         },
         consent: PartyConsent::new(roster),

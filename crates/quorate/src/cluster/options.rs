@@ -41,6 +41,10 @@ pub struct ClusterOptions {
     #[arg(long, value_name = "S")]
     #[serde(with = "seed_text", default)]
     pub seed: Option<u64>,
+    /// Whether the banks consent to follow-ups, which delays the archiving of every job by an hour.
+    #[arg(skip = true)]
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub allows_follow_ups: bool,
 }
 
 impl ClusterOptions {

@@ -145,6 +145,7 @@ impl CreateCommand {
                     .transpose()?,
                 top: self.report.top,
                 recipients: self.recipients,
+                program: self.program.as_deref().map(read_program).transpose()?,
             })
         })?;
         self.connection.run_with_client(async |client, deadline| {

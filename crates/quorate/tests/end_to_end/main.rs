@@ -20,6 +20,7 @@ mod deployment;
 mod disaster_recovery;
 mod disks;
 mod faults;
+mod follow_ups;
 mod full_parties;
 mod harness;
 mod holders;

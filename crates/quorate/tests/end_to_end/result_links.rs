@@ -53,6 +53,13 @@ fn an_archived_result_is_restored_from_its_links() {
         let text = fs::read_to_string(&path).unwrap();
         let text = text.replace("archive_delay = \"1m\"", "archive_delay = \"1s\"");
         fs::write(path, text).unwrap();
+        let path = cluster.get_client_config_path(to_party(bank));
+        let text = fs::read_to_string(&path).unwrap();
+        fs::write(
+            path,
+            text.replace("follow_up_count = 8", "follow_up_count = 0"),
+        )
+        .unwrap();
     }
     cluster.start_banks(BANKS);
     let (job, name) = ((0..10).find_map(|attempt| copy_links(&cluster, attempt)))

@@ -2,6 +2,7 @@
 
 pub mod altered_clients;
 mod budget;
+mod programs;
 
 use std::ops::Range;
 use std::time::Duration;

@@ -2,6 +2,7 @@
 
 mod bare_quorum;
 mod claimed_values;
+mod follow_up_sources;
 mod follow_ups;
 mod roster_changes;
 mod single_witness;

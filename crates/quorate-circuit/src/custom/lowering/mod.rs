@@ -102,6 +102,8 @@ struct Lowering<'a> {
     indexed: BTreeSet<(Array, usize)>,
     /// An operand whose largest values and their indices are given.
     top_elements: Option<(Array, [Vector; 2])>,
+    /// Whether the inputs of a report are within the declared range.
+    is_in_range: Option<Vector>,
 }
 
 impl<'a> Lowering<'a> {
@@ -125,6 +127,7 @@ impl<'a> Lowering<'a> {
             sorted: BTreeMap::new(),
             indexed: indexed.collect(),
             top_elements: None,
+            is_in_range: None,
         }
     }
 
@@ -152,6 +155,7 @@ impl<'a> Lowering<'a> {
         let list_vectors = |view| {
             (self.interface.iter_outputs(view))
                 .map(|output| self.vectors[output.array.0])
+                .chain(self.is_in_range)
                 .collect()
         };
         let views = (0..self.interface.recipients.len())
@@ -376,6 +380,9 @@ impl<'a> Lowering<'a> {
                             if !context.included_banks.contains(&bank) {
                                 return builder.create_constant(default, length);
                             }
+                            if context.summed_banks.binary_search(&bank).is_ok() {
+                                return builder.create_constant(0, length);
+                            }
                             let id = InputId::from_bank(bank, part);
                             let Some((map, row_length)) =
                                 context.input_maps.get(&bank).zip(row_length)
@@ -389,7 +396,15 @@ impl<'a> Lowering<'a> {
                 );
             }
         }
-        self.planner.concatenate_vectors(&parts)
+        let values = self.planner.concatenate_vectors(&parts);
+        let Some(report_inputs) = self.interface.report_inputs else {
+            return values;
+        };
+        let range = [input.minimum, input.maximum];
+        let [values, is_in_range] =
+            report_inputs.test_amounts(&mut self.planner, (values, parts.len()), range);
+        self.is_in_range = Some(is_in_range);
+        values
     }
 
     fn lower_constant(&mut self, values: &Arc<[i64]>) -> Vector {
