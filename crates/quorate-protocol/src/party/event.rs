@@ -52,7 +52,7 @@ impl Party {
             PartyEvent::Usage(usage) => {
                 let time = self.clocks.get_wall_clock().offset.to_wall_time(now);
                 let service = &mut self.components.service;
-                (service.get_uploads_mut().link).set_received_bytes(usage.received_bytes as u64);
+                service.get_uploads_mut().record_usage(usage);
                 service.tracer.record_usage(time, usage)
             }
             PartyEvent::DeferredSnapshots(has_snapshots) => {

@@ -24,6 +24,7 @@ use quorate_api::plan::BundleId;
 use quorate_api::refusal::Refusal;
 use quorate_api::request::{RequestBody, ResponseBody};
 use quorate_api::statement::{BundleStored, sign_statement};
+use quorate_api::trace::Usage;
 use quorate_api::transfer::{self, BundleData, TransferId};
 use quorate_circuit::report::MAX_REPORT_COUNT;
 use quorate_component::action::CLIENT_PRIORITY;
@@ -151,6 +152,11 @@ impl Uploads {
 
     pub(super) fn handle_client_closed(&mut self, client: ClientId) {
         self.transfers.handle_client_closed(client);
+    }
+
+    pub(crate) fn record_usage(&mut self, usage: Usage) {
+        self.link.set_received_bytes(usage.received_bytes as u64);
+        self.transfers.record_usage(usage);
     }
 
     pub(crate) fn handle_peer_returned(&mut self, peer: PartyId) {

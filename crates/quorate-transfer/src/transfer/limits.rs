@@ -1,6 +1,7 @@
 //! The memory and the windows that the grants of a party may use.
 
-use quorate_api::transfer::timeouts::RELAY_QUEUE_DELAY;
+use quorate_api::trace::Usage;
+use quorate_api::transfer::timeouts::{QUERY_INTERVAL, RELAY_QUEUE_DELAY};
 use quorate_types::time::Timestamp;
 
 /// A bundle is in memory as its payload, and unpacked until it is written.
@@ -20,6 +21,8 @@ const MAX_WINDOW_BYTES: u64 = 64 << 20;
 pub(super) const FAST_WINDOW_BYTES: u64 = 5 << 20;
 /// The window covers this many periods of [`RELAY_QUEUE_DELAY`], and so grows by this factor per round trip.
 const WINDOW_GAIN: u64 = 8;
+/// A party that waits for a slow link has a far lower load, and one that lacks CPU time about 0.6.
+const MIN_HIGH_LOAD: f64 = 0.4;
 
 /// The memory that bundles in transit may take, with all their copies.
 #[derive(Clone, Copy)]
@@ -63,6 +66,27 @@ impl TransferLimits {
     /// Returns the limit for the payloads that no quorum waits for: interrupted transfers, or spare copies.
     pub(super) fn get_idle_bytes(self, party_count: usize) -> u64 {
         (self.get_payload_bytes() / 2).max(party_count as u64 * MIN_IDLE_BYTES)
+    }
+}
+
+/// The share of the last seconds in which the event loop has run, or has waited for a core in mid-event.
+#[derive(Default)]
+pub(super) struct LoopLoad {
+    last_usage: Usage,
+    busy_fraction: f64,
+}
+
+impl LoopLoad {
+    pub(super) fn record_usage(&mut self, usage: Usage) {
+        let added = usage - std::mem::replace(&mut self.last_usage, usage);
+        let period_seconds = QUERY_INTERVAL.as_secs_f64();
+        self.busy_fraction = (self.busy_fraction * period_seconds + added.event_loop_seconds)
+            / (period_seconds + added.elapsed_seconds);
+    }
+
+    /// The connections take the rest of a saturated thread.
+    pub(super) fn is_high(&self) -> bool {
+        self.busy_fraction >= MIN_HIGH_LOAD
     }
 }
 

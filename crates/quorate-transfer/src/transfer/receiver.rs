@@ -11,6 +11,7 @@ use quorate_api::limits::MAX_TRANSFER_BYTES;
 use quorate_api::refusal::Refusal;
 use quorate_api::request::{Response, ResponseBody};
 use quorate_api::statement::{BundleRefused, sign_statement};
+use quorate_api::trace::Usage;
 use quorate_api::transfer::timeouts::{COPY_QUEUE_DELAY, EVIDENCE_LIFETIME, REPORT_INTERVAL};
 use quorate_api::transfer::{
     Message, Purpose, Rank, Sender, SignedRefusal, StorageOutcome, TransferId, TransferRange,
@@ -26,7 +27,9 @@ use super::context::{Action, Context};
 use super::grants::{GrantQueue, MIN_GRANT_BYTES, WindowLimits};
 use super::incoming::{Incoming, Source, Stage, Transfer, Upstream};
 use super::ledger::MemoryLimits;
-use super::limits::{ArrivalRate, COPY_COUNT, FAST_WINDOW_BYTES, MIN_WINDOW_BYTES, TransferLimits};
+use super::limits::{
+    ArrivalRate, COPY_COUNT, FAST_WINDOW_BYTES, LoopLoad, MIN_WINDOW_BYTES, TransferLimits,
+};
 
 const MAX_TRANSFER_COUNT_PER_BANK: usize = 2048;
 /// No peer gets more than one such part of the window, so a silent one leaves the rest to the others.
@@ -60,6 +63,7 @@ pub struct Receiver {
     queues: [GrantQueue<Source>; 3],
     limits: TransferLimits,
     arrival_rate: ArrivalRate,
+    loop_load: LoopLoad,
     sender: Sender,
     tasks: VecDeque<Task>,
     /// The statuses of this party's own copies, on their way to `sender`.
@@ -84,6 +88,7 @@ impl Receiver {
             queues: [COPY_COUNT, 1, 1].map(GrantQueue::new),
             limits: TransferLimits::default(),
             arrival_rate: ArrivalRate::default(),
+            loop_load: LoopLoad::default(),
             sender: Sender::new(Some(party)),
             tasks: VecDeque::new(),
             local_statuses: VecDeque::new(),
@@ -117,6 +122,11 @@ impl Receiver {
     /// Applies `limits` to all later grants.
     pub fn set_limits(&mut self, limits: TransferLimits) {
         self.limits = limits;
+    }
+
+    /// Records what the process has used since its start.
+    pub fn record_usage(&mut self, usage: Usage) {
+        self.loop_load.record_usage(usage);
     }
 
     /// Returns whether a range has arrived in the last seconds.

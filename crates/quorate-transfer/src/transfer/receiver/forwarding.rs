@@ -4,7 +4,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use quorate_api::refusal::Refusal;
-use quorate_api::transfer::timeouts::{MAX_INTERVAL, REPORT_INTERVAL, STALL_TIMEOUT};
+use quorate_api::transfer::timeouts::{
+    MAX_INTERVAL, QUERY_INTERVAL, REPORT_INTERVAL, STALL_TIMEOUT,
+};
 use quorate_api::transfer::{
     ForwardingStatus, Message, Output, PROBE_BYTES, Payloads, Peers, Purpose, Rank, Sender,
     StorageOutcome, TransferId, TransferRange, TransferStatus,
@@ -153,7 +155,7 @@ impl Receiver {
     pub(super) fn build_report(&self, context: &Context, rank: Rank) -> ForwardingStatus {
         let reachable_count = (context.responsive_peers | context.peer_view.recent_peers).len() + 1;
         let mut report = ForwardingStatus {
-            can_forward: reachable_count >= self.get_quorum_size(),
+            can_forward: reachable_count >= self.get_quorum_size() && !self.lacks_cpu_time(context),
             sender_count: self.queues[FOREIGN_UPLOADS].count_sources() as u32,
             ..ForwardingStatus::default()
         };
@@ -185,6 +187,15 @@ impl Receiver {
             report.activity_bytes = self.received_bytes + self.sender.get_confirmed_bytes();
         }
         report
+    }
+
+    /// Returns whether this party lags because of its host and not its link, and a quorum does not. Its own bank
+    /// then gains from any other gateway, which costs the host one copy in place of n and their answers.
+    fn lacks_cpu_time(&self, context: &Context) -> bool {
+        let view = &context.peer_view;
+        self.loop_load.is_high()
+            && (view.queueing_delay >= QUERY_INTERVAL || self.sender.is_link_saturated(context.now))
+            && (context.peers - view.self_suspects).len() >= self.get_quorum_size()
     }
 
     /// Returns whether uploads of other banks would wait for this party's slow link, and a quorum has faster ones.

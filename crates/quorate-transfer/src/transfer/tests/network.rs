@@ -44,6 +44,8 @@ pub(super) struct Node {
     pub unread_messages: Vec<(PartyId, Message)>,
     /// Whether a full downlink delays all messages and heartbeats.
     pub is_congested: bool,
+    /// How late the heartbeats of its peers are.
+    pub queueing_delay: Duration,
     pub drops_ranges: bool,
     pub is_disk_blocked: bool,
     /// The copies that wait for the disk.
@@ -134,6 +136,7 @@ impl Network {
             is_frozen: false,
             unread_messages: Vec::new(),
             is_congested: false,
+            queueing_delay: Duration::ZERO,
             drops_ranges: false,
             is_disk_blocked: false,
             unwritten_copies: Vec::new(),
@@ -345,6 +348,7 @@ impl Network {
             peer_view: quorate_component::peers::PeerView {
                 recent_peers: peers - self.stopped_parties,
                 round_trip_times: &round_trip_times,
+                queueing_delay: node.queueing_delay,
                 is_link_congested: node.is_congested,
                 ..Default::default()
             },

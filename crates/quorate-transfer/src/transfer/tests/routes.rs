@@ -229,3 +229,22 @@ fn a_round_of_ranges_on_a_slow_link_is_no_silence() {
         );
     }
 }
+
+#[test]
+fn a_party_declines_the_uploads_of_its_own_bank_only_if_it_lags_for_lack_of_cpu_time() {
+    let outcomes = [(0.1, 5), (0.6, 0), (0.6, 5)].map(|(busy_fraction, delay_seconds)| {
+        let mut network = Network::new(FAST_MBIT);
+        network.nodes[0].queueing_delay = Duration::from_secs(delay_seconds);
+        network.nodes[0]
+            .receiver
+            .record_usage(quorate_api::trace::Usage {
+                elapsed_seconds: 10.0,
+                event_loop_seconds: 10.0 * busy_fraction,
+                ..Default::default()
+            });
+        network.start_transfers(1);
+        network.run_for(Duration::from_millis(300));
+        network.get_status(0).forwarding.unwrap().can_forward
+    });
+    assert_eq!(outcomes, [true, true, false]);
+}
