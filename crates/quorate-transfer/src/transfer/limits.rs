@@ -1,7 +1,7 @@
 //! The memory and the windows that the grants of a party may use.
 
 use quorate_api::trace::Usage;
-use quorate_api::transfer::timeouts::{QUERY_INTERVAL, RELAY_QUEUE_DELAY};
+use quorate_api::transfer::timeouts::{COPY_QUEUE_DELAY, RELAY_QUEUE_DELAY};
 use quorate_types::time::Timestamp;
 
 /// A bundle is in memory as its payload, and unpacked until it is written.
@@ -21,8 +21,10 @@ const MAX_WINDOW_BYTES: u64 = 64 << 20;
 pub(super) const FAST_WINDOW_BYTES: u64 = 5 << 20;
 /// The window covers this many periods of [`RELAY_QUEUE_DELAY`], and so grows by this factor per round trip.
 const WINDOW_GAIN: u64 = 8;
-/// A party that waits for a slow link has a far lower load, and one that lacks CPU time about 0.6.
-const MIN_HIGH_LOAD: f64 = 0.4;
+/// The event loop of a party that waits for a slow link has a far lower load, and one that lacks CPU time about 0.6.
+const MIN_BUSY_FRACTION: f64 = 0.4;
+/// 50 Mbit/s, which is twice the rate of a slow link.
+const MIN_FAST_RATE: f64 = 6_250_000.0;
 
 /// The memory that bundles in transit may take, with all their copies.
 #[derive(Clone, Copy)]
@@ -69,24 +71,29 @@ impl TransferLimits {
     }
 }
 
-/// The share of the last seconds in which the event loop has run, or has waited for a core in mid-event.
+/// What the process has used in about the last second.
 #[derive(Default)]
-pub(super) struct LoopLoad {
+pub(super) struct HostLoad {
     last_usage: Usage,
-    busy_fraction: f64,
+    per_second: Usage,
 }
 
-impl LoopLoad {
+impl HostLoad {
     pub(super) fn record_usage(&mut self, usage: Usage) {
         let added = usage - std::mem::replace(&mut self.last_usage, usage);
-        let period_seconds = QUERY_INTERVAL.as_secs_f64();
-        self.busy_fraction = (self.busy_fraction * period_seconds + added.event_loop_seconds)
-            / (period_seconds + added.elapsed_seconds);
+        let period_seconds = COPY_QUEUE_DELAY.as_secs_f64();
+        self.per_second = (self.per_second * period_seconds + added)
+            * (period_seconds + added.elapsed_seconds).recip();
     }
 
-    /// The connections take the rest of a saturated thread.
-    pub(super) fn is_high(&self) -> bool {
-        self.busy_fraction >= MIN_HIGH_LOAD
+    /// The event loop's time includes its waits for a core, and the connections take the rest of a saturated thread.
+    pub(super) fn is_loop_busy(&self) -> bool {
+        self.per_second.event_loop_seconds >= MIN_BUSY_FRACTION
+    }
+
+    /// Returns whether the party does more than a slow link allows. Late answers then have another cause.
+    pub(super) fn excludes_slow_link(&self) -> bool {
+        self.is_loop_busy() || self.per_second.sent_bytes >= MIN_FAST_RATE
     }
 }
 

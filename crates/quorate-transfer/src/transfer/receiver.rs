@@ -28,7 +28,7 @@ use super::grants::{GrantQueue, MIN_GRANT_BYTES, WindowLimits};
 use super::incoming::{Incoming, Source, Stage, Transfer, Upstream};
 use super::ledger::MemoryLimits;
 use super::limits::{
-    ArrivalRate, COPY_COUNT, FAST_WINDOW_BYTES, LoopLoad, MIN_WINDOW_BYTES, TransferLimits,
+    ArrivalRate, COPY_COUNT, FAST_WINDOW_BYTES, HostLoad, MIN_WINDOW_BYTES, TransferLimits,
 };
 
 const MAX_TRANSFER_COUNT_PER_BANK: usize = 2048;
@@ -63,7 +63,7 @@ pub struct Receiver {
     queues: [GrantQueue<Source>; 3],
     limits: TransferLimits,
     arrival_rate: ArrivalRate,
-    loop_load: LoopLoad,
+    host_load: HostLoad,
     sender: Sender,
     tasks: VecDeque<Task>,
     /// The statuses of this party's own copies, on their way to `sender`.
@@ -88,7 +88,7 @@ impl Receiver {
             queues: [COPY_COUNT, 1, 1].map(GrantQueue::new),
             limits: TransferLimits::default(),
             arrival_rate: ArrivalRate::default(),
-            loop_load: LoopLoad::default(),
+            host_load: HostLoad::default(),
             sender: Sender::new(Some(party)),
             tasks: VecDeque::new(),
             local_statuses: VecDeque::new(),
@@ -101,7 +101,7 @@ impl Receiver {
 
     /// Returns whether the bank's uploads fill a slow link, which other traffic should leave to them.
     pub fn is_link_saturated(&self, now: Timestamp) -> bool {
-        self.sender.is_link_saturated(now)
+        self.sender.is_link_saturated(now) && !self.host_load.excludes_slow_link()
     }
 
     /// Returns when an upload last showed a fast link.
@@ -126,7 +126,7 @@ impl Receiver {
 
     /// Records what the process has used since its start.
     pub fn record_usage(&mut self, usage: Usage) {
-        self.loop_load.record_usage(usage);
+        self.host_load.record_usage(usage);
     }
 
     /// Returns whether a range has arrived in the last seconds.
@@ -492,8 +492,9 @@ impl Receiver {
 
         // Others can store and compute in this party's stead, but only it has its bank's inputs.
         let substitutes = context.responsive_peers - context.peer_view.self_suspects;
-        let is_yielding =
-            self.sender.is_link_needed(context.now) && substitutes.len() >= self.get_quorum_size();
+        let is_yielding = self.sender.is_link_needed(context.now)
+            && !self.host_load.excludes_slow_link()
+            && substitutes.len() >= self.get_quorum_size();
         let window_bytes = self.arrival_rate.get_window_bytes();
         let unlimited = WindowLimits {
             window_bytes: u64::MAX,

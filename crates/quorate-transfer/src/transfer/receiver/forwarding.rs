@@ -5,7 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use quorate_api::refusal::Refusal;
 use quorate_api::transfer::timeouts::{
-    MAX_INTERVAL, QUERY_INTERVAL, REPORT_INTERVAL, STALL_TIMEOUT,
+    MAX_INTERVAL, REPORT_INTERVAL, SILENCE_TIMEOUT, STALL_TIMEOUT,
 };
 use quorate_api::transfer::{
     ForwardingStatus, Message, Output, PROBE_BYTES, Payloads, Peers, Purpose, Rank, Sender,
@@ -193,8 +193,8 @@ impl Receiver {
     /// then gains from any other gateway, which costs the host one copy in place of n and their answers.
     fn lacks_cpu_time(&self, context: &Context) -> bool {
         let view = &context.peer_view;
-        self.loop_load.is_high()
-            && (view.queueing_delay >= QUERY_INTERVAL || self.sender.is_link_saturated(context.now))
+        self.host_load.is_loop_busy()
+            && view.queueing_delay >= SILENCE_TIMEOUT
             && (context.peers - view.self_suspects).len() >= self.get_quorum_size()
     }
 
@@ -204,7 +204,7 @@ impl Receiver {
         let ledger = &self.queues[FOREIGN_UPLOADS].ledger;
         let queued_bytes =
             (ledger.get_reserved_bytes() + ledger.get_slow_bytes()) * quorum_size as u64;
-        let is_slow = self.sender.is_link_saturated(context.now)
+        let is_slow = self.is_link_saturated(context.now)
             || (self.sender.is_link_slow()
                 && queued_bytes > self.sender.compute_capacity(STALL_TIMEOUT));
         is_slow

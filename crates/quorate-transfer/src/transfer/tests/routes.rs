@@ -1,5 +1,7 @@
 //! Signals that must not change the route of an upload, and the order of dealt shares on a slow link.
 
+use quorate_api::trace::Usage;
+
 use super::*;
 
 /// The time that one copy takes at 1 Mbit/s.
@@ -235,16 +237,31 @@ fn a_party_declines_the_uploads_of_its_own_bank_only_if_it_lags_for_lack_of_cpu_
     let outcomes = [(0.1, 5), (0.6, 0), (0.6, 5)].map(|(busy_fraction, delay_seconds)| {
         let mut network = Network::new(FAST_MBIT);
         network.nodes[0].queueing_delay = Duration::from_secs(delay_seconds);
-        network.nodes[0]
-            .receiver
-            .record_usage(quorate_api::trace::Usage {
-                elapsed_seconds: 10.0,
-                event_loop_seconds: 10.0 * busy_fraction,
-                ..Default::default()
-            });
+        network.nodes[0].receiver.record_usage(Usage {
+            elapsed_seconds: 10.0,
+            event_loop_seconds: 10.0 * busy_fraction,
+            ..Default::default()
+        });
         network.start_transfers(1);
         network.run_for(Duration::from_millis(300));
         network.get_status(0).forwarding.unwrap().can_forward
     });
     assert_eq!(outcomes, [true, true, false]);
+}
+
+#[test]
+fn late_answers_do_not_saturate_the_link_of_a_busy_party() {
+    let outcomes = [(0.1, 10.0), (0.6, 10.0), (0.1, 100.0)].map(|(busy_fraction, sent_mbit)| {
+        let mut network = Network::new(10);
+        network.start_transfers(30);
+        network.run_for(Duration::from_secs(1));
+        network.nodes[0].receiver.record_usage(Usage {
+            elapsed_seconds: 10.0,
+            event_loop_seconds: 10.0 * busy_fraction,
+            sent_bytes: 10.0 * 125_000.0 * sent_mbit,
+            ..Usage::default()
+        });
+        is_saturated(&network)
+    });
+    assert_eq!(outcomes, [true, false, false]);
 }
