@@ -123,7 +123,7 @@ def test_each_failure_has_its_exception(cluster, clients):
 
 def test_the_typed_dictionaries_have_the_keys_of_the_json(clients):
     clients[0].create_report("typed", {"A": "Acme"})
-    assert clients[0].list_jobs()[0].keys() == quorate.JobStatus.__annotations__.keys()
+    assert clients[0].list_jobs()[0].keys() == quorate.JobStatus.__required_keys__
     assert clients[0].get_cluster_status().keys() == quorate.ClusterStatus.__annotations__.keys()
 
 
