@@ -5,13 +5,15 @@ use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
-use quorate_types::delivery::{SendTag, TrafficClass};
+use quorate_types::delivery::{BulkQueue, SendTag, TrafficClass};
 
-/// The order in which the classes take turns while all of them have queued frames.
-const CLASS_ROTATION: [TrafficClass; 8] = {
-    use TrafficClass::{CatchUp, Live, Repair};
+/// The order in which the other queues take turns while all of them have frames.
+const QUEUE_ROTATION: [BulkQueue; 8] = {
+    use BulkQueue::{CatchUp, Live, Repair};
     [Live, Live, CatchUp, Live, Live, CatchUp, Live, Repair]
 };
+/// Of this many turns, [`BulkQueue::Client`] has all but the first, which belongs to [`QUEUE_ROTATION`].
+const TURN_GROUP_SIZE: usize = 3;
 
 /// The send queue of an open link.
 #[derive(Default)]
@@ -26,8 +28,8 @@ pub struct Link {
     pub bulk_blocked_until: Duration,
     /// Whether a bulk frame is being transmitted.
     pub is_transmitting: bool,
-    /// Per class, the frames by priority and age.
-    bulk_queues: [BTreeMap<(u64, u64), QueuedFrame>; 3],
+    /// Per [`BulkQueue`], the frames by priority and age.
+    bulk_queues: [BTreeMap<(u64, u64), QueuedFrame>; 4],
     queued_count: u64,
     rotation_index: usize,
 }
@@ -59,14 +61,19 @@ impl Link {
             frame,
             tag,
         };
-        self.bulk_queues[class as usize].insert((priority, self.queued_count), queued);
+        self.bulk_queues[class.select_queue(priority) as usize]
+            .insert((priority, self.queued_count), queued);
     }
 
     /// Returns the size of the next chunk, which is at most `max_chunk_bytes`, and the frame that it completes.
     pub fn pop_bulk(&mut self, max_chunk_bytes: usize) -> Option<(usize, Option<Bytes>)> {
-        (0..CLASS_ROTATION.len()).find_map(|_| {
-            self.rotation_index = (self.rotation_index + 1) % CLASS_ROTATION.len();
-            let queue = &mut self.bulk_queues[CLASS_ROTATION[self.rotation_index] as usize];
+        let turn_count = QUEUE_ROTATION.len() * TURN_GROUP_SIZE;
+        (0..turn_count).find_map(|_| {
+            self.rotation_index = (self.rotation_index + 1) % turn_count;
+            let queue = &mut self.bulk_queues[match self.rotation_index % TURN_GROUP_SIZE {
+                0 => QUEUE_ROTATION[self.rotation_index / TURN_GROUP_SIZE],
+                _ => BulkQueue::Client,
+            } as usize];
             let mut entry = queue.first_entry()?;
             let size_bytes = entry.get().unsent_bytes.min(max_chunk_bytes);
             entry.get_mut().unsent_bytes -= size_bytes;

@@ -27,6 +27,32 @@ pub enum TrafficClass {
     Repair,
 }
 
+/// The queue of a bulk connection in which a message waits. Each has its own share of the bandwidth.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum BulkQueue {
+    /// Uploads, and the other catch-up traffic that a client waits for. Its share is the largest, because a job has
+    /// all its hops ahead of it when its last input arrives (`journal/burst-bytes.md`).
+    Client,
+    /// [`TrafficClass::Live`].
+    Live,
+    /// The rest of [`TrafficClass::CatchUp`].
+    CatchUp,
+    /// [`TrafficClass::Repair`].
+    Repair,
+}
+
+impl TrafficClass {
+    /// Returns the queue of a message of this class with `priority`.
+    pub fn select_queue(self, priority: u64) -> BulkQueue {
+        match self {
+            Self::Live => BulkQueue::Live,
+            Self::CatchUp if priority <= RANGE_PRIORITY => BulkQueue::Client,
+            Self::CatchUp => BulkQueue::CatchUp,
+            Self::Repair => BulkQueue::Repair,
+        }
+    }
+}
+
 /// Identifies queued messages for their cancellation.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 pub struct SendTag {

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use bytes::Bytes;
-use quorate_types::delivery::{Delivery, RANGE_PRIORITY, SendTag, TrafficClass};
+use quorate_types::delivery::{BulkQueue, Delivery, RANGE_PRIORITY, SendTag};
 
 use crate::config::MAX_MESSAGE_BYTES;
 use crate::frame::{
@@ -24,11 +24,11 @@ const MAX_QUEUED_BYTES: usize = MAX_MESSAGE_BYTES + (64 << 20);
 const MESSAGE_OVERHEAD_BYTES: usize = 512;
 
 const CONTROL_CLASS: usize = 0;
-const CATCH_UP_CLASS: usize = 2;
+const CLIENT_CLASS: usize = 1 + BulkQueue::Client as usize;
 
-/// The shares in percent of control, live, catch-up and repair traffic. Control messages have strict
-/// priority, so their weight applies to overflow only.
-const CLASS_WEIGHTS: [u64; 4] = [100, 60, 35, 5];
+/// The weights of control traffic and of each [`BulkQueue`]. Control messages have strict priority, so their
+/// weight applies to overflow only.
+const CLASS_WEIGHTS: [u64; 5] = [100, 200, 60, 35, 5];
 
 /// The priority, then the arrival order.
 type Rank = (u64, u64);
@@ -64,14 +64,14 @@ struct ClassQueue {
 /// The messages that wait for one connection.
 #[derive(Default)]
 pub(crate) struct SendQueue {
-    classes: [ClassQueue; 4],
+    classes: [ClassQueue; CLASS_WEIGHTS.len()],
     /// The virtual time at which the last chunk started.
     virtual_time: u64,
     message_count: u64,
     /// The size of each started and unfinished message, by class and rank.
     partial_messages: BTreeMap<(usize, Rank), usize>,
     aborted_ids: Vec<u32>,
-    /// If set, bulk messages wait, except for catch-up traffic with at most this priority value.
+    /// If set, bulk messages wait, except for the clients' traffic with at most this priority value.
     pub(crate) priority_limit: Option<u64>,
     /// Set when a chunk that a client waits for leaves the queue.
     pub(crate) has_sent_awaited_chunk: bool,
@@ -95,11 +95,7 @@ impl SendQueue {
                 class,
                 priority,
                 tag,
-            } => match class {
-                TrafficClass::Live => (1, priority, tag),
-                TrafficClass::CatchUp => (CATCH_UP_CLASS, priority, tag),
-                TrafficClass::Repair => (3, priority, tag),
-            },
+            } => (1 + class.select_queue(priority) as usize, priority, tag),
         };
         self.message_count += 1;
         let queue = &mut self.classes[class];
@@ -155,8 +151,8 @@ impl SendQueue {
 
     /// Returns whether a message that a client waits for is queued.
     pub(crate) fn has_awaited_message(&self) -> bool {
-        (self.classes[CATCH_UP_CLASS].messages.keys().next())
-            .is_some_and(|&rank| is_awaited(CATCH_UP_CLASS, rank))
+        (self.classes[CLIENT_CLASS].messages.keys().next())
+            .is_some_and(|&rank| is_awaited(CLIENT_CLASS, rank))
     }
 
     /// Appends frames to `batch` until it has `limit_bytes` or the queue is empty.
@@ -186,7 +182,7 @@ impl SendQueue {
             if class != CONTROL_CLASS {
                 self.virtual_time = self.virtual_time.max(queue.virtual_time);
                 queue.virtual_time +=
-                    (HEADER_BYTES + chunk_bytes) as u64 * 100 / CLASS_WEIGHTS[class];
+                    (HEADER_BYTES + chunk_bytes) as u64 * 1000 / CLASS_WEIGHTS[class];
             }
             if message.sent_bytes == message.size_bytes {
                 self.remove_message(class, rank);
@@ -199,7 +195,7 @@ impl SendQueue {
 
     fn select_message(&self) -> Option<(usize, Rank)> {
         let is_allowed = |class, (priority, _): Rank| match self.priority_limit {
-            Some(limit) if class != CONTROL_CLASS => class == CATCH_UP_CLASS && priority <= limit,
+            Some(limit) if class != CONTROL_CLASS => class == CLIENT_CLASS && priority <= limit,
             _ => true,
         };
         let (class, queue) = (self.classes.iter().enumerate())
@@ -246,7 +242,7 @@ impl SendQueue {
 
 /// Returns whether a client waits for the message, so that it crosses a link that the receiver has reserved.
 fn is_awaited(class: usize, (priority, _): Rank) -> bool {
-    class == CATCH_UP_CLASS && priority < RANGE_PRIORITY
+    class == CLIENT_CLASS && priority < RANGE_PRIORITY
 }
 
 /// Returns the low bits of the arrival order.

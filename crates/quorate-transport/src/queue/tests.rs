@@ -1,6 +1,8 @@
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
+use quorate_types::delivery::TrafficClass;
+
 use super::*;
 use crate::error::ConnectionError;
 use crate::reassembly::{Reassembler, Received};
@@ -73,19 +75,20 @@ async fn backlogged_classes_get_their_shares_without_credit_for_idle_time() {
     let mut pipe = Pipe::default();
     pipe.push_bulk(vec![0; 5_000_000], TrafficClass::Repair, 0);
     assert_eq!(pipe.transfer_bytes(5_100_000).await.len(), 1);
-    for (marker, class) in (0..).zip([
-        TrafficClass::Live,
-        TrafficClass::CatchUp,
-        TrafficClass::Repair,
+    for (marker, (class, priority)) in (0..).zip([
+        (TrafficClass::Live, 0),
+        (TrafficClass::CatchUp, RANGE_PRIORITY + 1),
+        (TrafficClass::Repair, 0),
+        (TrafficClass::CatchUp, RANGE_PRIORITY),
     ]) {
-        for _ in 0..1000 {
-            pipe.push_bulk(vec![marker; 1000], class, 0);
+        for _ in 0..3000 {
+            pipe.push_bulk(vec![marker; 1000], class, priority);
         }
     }
     let markers = pipe
-        .transfer_first_bytes(1000 * (1000 + HEADER_BYTES))
+        .transfer_first_bytes(3000 * (1000 + HEADER_BYTES))
         .await;
-    for (marker, expected_count) in [(0, 600), (1, 350), (2, 50)] {
+    for (marker, expected_count) in [(0, 600), (1, 350), (2, 50), (3, 2000)] {
         let count = markers.iter().filter(|&&other| other == marker).count();
         assert!(
             count.abs_diff(expected_count) <= 10,

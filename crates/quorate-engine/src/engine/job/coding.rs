@@ -10,6 +10,8 @@ use crate::engine::wire_form::{Capacity, LayerDemand, WireForm, compute_coded_fa
 
 /// A preparation that no job waits for is coded, unless that would save less than this.
 const MAX_BACKGROUND_EXTRA_BYTES: usize = 64 << 10;
+/// Beyond a backlog of this many hops, a further job waits longer for the links than a small committee would delay it.
+const MAX_BACKLOG_HOP_COUNT: f64 = 6.0;
 
 /// Returns the members that are likely to send their shares of `layer` in time.
 pub(crate) fn find_senders(context: &JobContext, job: &JobView, layer: u32) -> PartySet {
@@ -28,12 +30,21 @@ pub(crate) fn is_degraded(context: &JobContext, job: &JobView, layer: u32) -> bo
     sender_count < (job.committee_size).min(job.parameters.get_quorum_size() + 2)
 }
 
-/// Returns whether the running jobs would fill the links even in the coded form, if all had whole committees.
-pub(crate) fn are_links_saturated(context: &JobContext) -> bool {
+/// Returns the hops in which whole committees open `size_bytes` in the coded form, if they fill the links.
+fn count_coded_hops(context: &JobContext, size_bytes: usize) -> f64 {
     let (engine, quorum_size) = (&*context.engine, context.parameters.get_quorum_size());
-    let coded_bytes = engine.link_load.get_size_bytes() as f64
-        * compute_coded_factor(engine.committee_size, quorum_size);
-    coded_bytes > 2.0 * engine.config.hop_bytes as f64
+    size_bytes as f64 * compute_coded_factor(engine.committee_size, quorum_size)
+        / engine.config.hop_bytes as f64
+}
+
+/// Returns whether the current layers would fill the links even in the coded form.
+pub(crate) fn are_links_saturated(context: &JobContext) -> bool {
+    count_coded_hops(context, context.engine.link_load.get_size_bytes()) > 2.0
+}
+
+/// Returns whether so many jobs are due that the bytes of a further one matter more than its hops.
+pub(crate) fn has_backlog(context: &JobContext) -> bool {
+    count_coded_hops(context, context.engine.link_load.backlog_bytes) > MAX_BACKLOG_HOP_COUNT
 }
 
 /// Records that `layer` is next, and returns how this party sends its shares of it.

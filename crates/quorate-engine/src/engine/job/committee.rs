@@ -5,7 +5,8 @@
 //! committee larger than configured.
 //!
 //! A preparation starts with a committee of 2t+1, and the other parties only fetch its result
-//! (`journal/preparation-committees.md`). A packed one has all parties.
+//! (`journal/preparation-committees.md`). A packed one has all parties. Behind a backlog, a due job with PRSS
+//! gets 2t+2 members, who send half the bytes of 11 (`journal/burst-bytes.md`).
 
 use std::time::Duration;
 
@@ -17,7 +18,7 @@ use quorate_component::peers::timeouts::{
 use quorate_types::ids::{PartyId, PartySet};
 use quorate_types::time::Timestamp;
 
-use super::coding::are_links_saturated;
+use super::coding::{are_links_saturated, has_backlog};
 use super::layers::Layers;
 use super::state::JobView;
 use crate::engine::Assignment;
@@ -58,6 +59,9 @@ impl Committee {
         // A handoff would take several times as long as a job of one stage.
         let full_size = match has_one_stage {
             true => party_count,
+            false if !context.parameters.is_dealt && has_backlog(context) => {
+                (context.engine.committee_size).min(context.parameters.get_quorum_size() + 1)
+            }
             false => context.engine.committee_size,
         };
         let size = match assignment.is_preparation() {

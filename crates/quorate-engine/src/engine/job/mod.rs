@@ -37,6 +37,9 @@ use super::{Assignment, Attempt, RunState, RunStatus};
 use crate::engine::context::Context;
 use crate::preparation::AttemptState;
 
+/// A stage counts toward the backlog with at most `hop_bytes` divided by this.
+const MAX_BACKLOG_SHARE_DIVISOR: usize = 16;
+
 /// One plan or one preparation.
 pub(crate) struct Job {
     pub state: JobState,
@@ -133,6 +136,13 @@ impl Job {
     pub(crate) fn get_buffered_bytes(&self) -> usize {
         (self.state.phase.get_run()).map_or(0, |run| run.openings.get_size_bytes())
             + (self.mode.get_pool()).map_or(0, |pool| pool.get_sizes_bytes().1)
+    }
+
+    /// Returns what the current stage of a due job adds to the backlog. A few large jobs alone are none.
+    pub(crate) fn count_backlog_bytes(&self, context: &JobContext) -> usize {
+        let run = (self.state.phase.get_run()).filter(|_| !self.state.is_background());
+        let stage_bytes = run.map_or(0, |run| run.executor.get_stage_size_bytes());
+        stage_bytes.min(context.engine.config.hop_bytes / MAX_BACKLOG_SHARE_DIVISOR)
     }
 
     /// Returns the size of the job's checkpoint and segments, which a preemption does not free. The
