@@ -143,7 +143,8 @@ impl BenchJob {
         self.workload.verify_result(result, &self.bank_indices)
     }
 
-    async fn wait_for_result(
+    /// Waits for the result of a job that became due at `due_at`.
+    pub async fn wait_for_result(
         &self,
         clients: &Clients,
         due_at: Instant,

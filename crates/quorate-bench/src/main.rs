@@ -9,6 +9,7 @@ mod hosts;
 mod hourly;
 mod hundred;
 mod jobs;
+mod many_jobs;
 mod measurement;
 mod members;
 mod options;
@@ -57,6 +58,7 @@ async fn main() -> anyhow::Result<ExitCode> {
         Scenario::RosterChange => roster_change::run_roster_change(&options).await?,
         Scenario::RosterChangeResults => result_resharing::run_result_resharing(&options).await?,
         Scenario::Retention => retention::run_retention(&options).await?,
+        Scenario::ManyJobs => many_jobs::run_many_jobs(&options).await?,
         Scenario::Hundred => hundred::run_hundred(&options).await?,
         _ => scenarios::run_scenario(&options).await?,
     };

@@ -56,7 +56,12 @@ pub struct Options {
     #[arg(long, value_name = "N", value_delimiter = ',', default_value = "5000")]
     pub retained_jobs: Vec<usize>,
     /// Number of counterparties
-    #[arg(long, value_name = "N", default_value_t = 40_000)]
+    #[arg(
+        long,
+        value_name = "N",
+        default_value_t = 40_000,
+        default_value_if("scenario", "many-jobs", "2000")
+    )]
     pub counterparties: usize,
     /// Cap on each party's traffic in each direction
     #[arg(
@@ -67,7 +72,7 @@ pub struct Options {
     )]
     pub bandwidth_mbit: f64,
     /// Number of jobs in a round [default: by scenario]
-    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..), default_value_if("scenario", "uneven", "10"))]
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..), default_value_if("scenario", "uneven", "10"), default_value_if("scenario", "many-jobs", "1000"))]
     pub jobs: Option<u16>,
     /// Number of parties that hold a job's live state [default: all]
     #[arg(long, value_name = "M")]
@@ -145,6 +150,8 @@ pub enum Scenario {
     RollingUpgrade,
     /// Memory, disk, start-up and repair with many archived jobs, at 4 parties on loopback
     Retention,
+    /// A job of 2,000 counterparties alone and beside 1,000 open ones, and then the export of all results
+    ManyJobs,
     /// Members and parties join, change their keys and leave under 30 series, with n-(2t+1) parties down
     RosterChange,
     /// A party changes its key, and `--retained-jobs` results move under due jobs and reads

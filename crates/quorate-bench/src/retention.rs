@@ -175,7 +175,8 @@ fn read_metric(testbed: &Testbed, name: &str) -> Option<f64> {
     usage.get_values(name).pop()
 }
 
-async fn wait_for_metric(testbed: &Testbed, name: &str, expected: f64) -> anyhow::Result<()> {
+/// Waits until the metric `name` of one party has reached `expected`.
+pub async fn wait_for_metric(testbed: &Testbed, name: &str, expected: f64) -> anyhow::Result<()> {
     let started_at = Instant::now();
     while read_metric(testbed, name) < Some(expected) {
         ensure!(

@@ -64,7 +64,9 @@ pub(crate) fn choose_coding(
     let (engine, quorum_size) = (&*context.engine, job.parameters.get_quorum_size());
     let max_extra_bytes = match *job.assignment.program {
         _ if job.is_background => MAX_BACKGROUND_EXTRA_BYTES,
-        Program::Report(_) if !is_degraded => engine.config.coding_threshold_bytes,
+        Program::Report(_) if !is_degraded || (job.parameters.is_dealt && has_backlog(context)) => {
+            engine.config.coding_threshold_bytes
+        }
         _ => usize::MAX,
     };
     let capacity = Capacity {

@@ -194,7 +194,10 @@ impl Committee {
         let lagging_members = job.reports.find_peers(established_members, |peer| {
             peer.attempt > job.channel.attempt || peer.is_lagging(leading_layer.saturating_sub(1))
         });
-        self.suspect_late_members(context, job, layers, established_members);
+        // Without interleaving, the pieces of a later job yield to the earlier jobs, so they show nothing about a member.
+        if is_first || context.engine.mode.interleaves_jobs {
+            self.suspect_late_members(context, job, layers, established_members);
+        }
         let serving_members = (members & context.peer_view.healthy_parties) - lagging_members;
         let candidates = self.select_candidates(context, job, serving_members);
 
