@@ -16,6 +16,9 @@ const START_PERCENT: usize = 88;
 /// The limit for bundles and prepared values, and the part of it that open jobs may fill.
 const PREPARATION_PERCENT: usize = 50;
 const OPEN_PREPARATION_PERCENT: usize = 44;
+/// While further open jobs wait, a PRSS preparation starts only within this limit. Its stage takes four times its
+/// memory, so more of them would only wait for their stages, and leave room for fewer.
+const QUEUED_PREPARATION_PERCENT: usize = 32;
 /// What both limits are lower by in a cluster above [`MAX_SMALL_PARTY_COUNT`]. Its preparations take long to repeat, so
 /// those of later jobs stay while the earlier jobs run, and must leave room for many stages.
 const LARGE_CLUSTER_STAGE_PERCENT: usize = 20;
@@ -45,6 +48,8 @@ pub struct MemoryBudget {
     buffer_budget_bytes: usize,
     /// [`LARGE_CLUSTER_STAGE_PERCENT`] or zero.
     stage_percent: usize,
+    /// Whether [`QUEUED_PREPARATION_PERCENT`] applies. Without a spool, no preparation makes room for a later one.
+    limits_queued_preparations: bool,
     /// The size of the retained pieces, values and corrections.
     buffered_bytes: usize,
     /// For each job that needs a preparation, when it last fitted with all earlier ones. `None` while
@@ -103,6 +108,13 @@ impl MemoryBudget {
         self
     }
 
+    pub(crate) fn with_queued_preparation_limit(self, limits_queued_preparations: bool) -> Self {
+        Self {
+            limits_queued_preparations,
+            ..self
+        }
+    }
+
     /// Records the measured size of all buffers of the process while uploads arrive, and otherwise zero.
     /// Uploads also occupy the transport's queues, which no estimate covers.
     pub(crate) fn set_upload_heap_bytes(&mut self, heap_bytes: usize) {
@@ -147,6 +159,11 @@ impl MemoryBudget {
             self.update_upload_limit(now, self.prepared_bytes - input_bytes + idle_bytes);
         let [limit_bytes, open_limit_bytes] = [PREPARATION_PERCENT, OPEN_PREPARATION_PERCENT]
             .map(|percent| self.get_share_bytes(percent - self.stage_percent));
+        let has_queue = demands.iter().map(|(_, bytes)| bytes).sum::<usize>() > open_limit_bytes;
+        let start_limit_bytes = match has_queue && self.limits_queued_preparations {
+            true => self.get_share_bytes(QUEUED_PREPARATION_PERCENT),
+            false => open_limit_bytes,
+        };
         let (mut total_bytes, mut admitted_bytes) = (0, 0);
         for &(position, size_bytes) in demands {
             total_bytes += size_bytes;
@@ -173,6 +190,7 @@ impl MemoryBudget {
                 Some(time) => (now - time < DISPLACEMENT_DELAY
                     && admitted_bytes + size_bytes <= limit_bytes)
                     .then_some(time),
+                None if total_bytes > start_limit_bytes && !position.priority.is_due() => None,
                 None => (fits && has_room).then_some(now),
             };
             admitted_bytes += fit_time.map_or(0, |_| size_bytes);
@@ -183,7 +201,7 @@ impl MemoryBudget {
         if (self.admission.first_waiting).is_some_and(|position| position.priority.is_due()) {
             return 0;
         }
-        (open_limit_bytes.min(upload_limit_bytes))
+        (start_limit_bytes.min(upload_limit_bytes))
             .saturating_sub(admitted_bytes)
             .min(self.budget_bytes.saturating_sub(self.get_used_bytes()))
     }
@@ -506,6 +524,26 @@ mod tests {
         assert_eq!(count_preparations(Duration::ZERO, 500), 2);
         assert_eq!(count_preparations(RESTART_DELAY / 2, 0), 2);
         assert_eq!(count_preparations(RESTART_DELAY, 0), 4);
+    }
+
+    #[test]
+    fn a_queue_of_open_jobs_leaves_more_memory_to_the_stages_of_the_first() {
+        let admit_open_jobs = |job_count: u8| {
+            let mut budget = create_budget().with_queued_preparation_limit(true);
+            let demands = Vec::from_iter((0..job_count).map(|index| {
+                let (priority, job) = (
+                    Priority::Open(Timestamp(0)),
+                    JobPosition::from_index(index).job,
+                );
+                (JobPosition { priority, job }, 4)
+            }));
+            let idle_limit_bytes = budget.admit_preparations(Timestamp(0), &demands, 0);
+            (budget.get_used_bytes(), idle_limit_bytes)
+        };
+        assert_eq!(
+            [5, 11, 12].map(admit_open_jobs),
+            [(20, 24), (44, 0), (32, 0)]
+        );
     }
 
     #[test]

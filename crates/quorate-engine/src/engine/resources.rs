@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::{Deref, DerefMut};
 use std::sync::Arc;
+use std::time::Duration;
 
 use quorate_api::pairwise_keys::PairwiseKeys;
 use quorate_component::peers::{LatencyMatrix, PeerHealth};
@@ -44,6 +45,8 @@ pub struct Resources {
     pub offer_receivers: BTreeMap<PlanDigest, PartySet>,
     pub latencies: LatencyMatrix,
     pub link_load: LinkLoad,
+    /// The sum of [`super::job::Job::estimate_backlog`] over the due jobs, as of the last tick.
+    pub backlog: Duration,
     pub traces: Traces,
     execution_count: u64,
 }
@@ -93,7 +96,11 @@ impl Resources {
             statistics: EngineStatistics::default(),
             health: PeerHealth::new(party_count),
             faults: FaultLocator::new(parameters),
-            memory: MemoryBudget::new(&config).with_party_count(party_count),
+            memory: MemoryBudget::new(&config)
+                .with_party_count(party_count)
+                .with_queued_preparation_limit(
+                    !parameters.is_dealt && config.spool_budget_bytes > 0,
+                ),
             spool: Spool::new(spool_keys, config.spool_budget_bytes, spool_files),
             catch_up: RequestTable::new(party_count, 1, window_bytes),
             mask_recovery: RequestTable::new(party_count, parameters.threshold + 1, window_bytes),
@@ -101,6 +108,7 @@ impl Resources {
             offer_receivers: BTreeMap::new(),
             latencies: LatencyMatrix::new(party_count),
             link_load: LinkLoad::default(),
+            backlog: Duration::ZERO,
             traces: Traces::default(),
             execution_count: 0,
             config,

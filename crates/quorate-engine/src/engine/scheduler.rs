@@ -98,7 +98,7 @@ impl Scheduler {
     /// requests data while another job is running.
     pub(crate) fn handle_tick(&mut self, context: &mut JobContext) {
         let (mut is_first, mut is_link_needed) = (true, false);
-        let (mut repairs, mut queued_count, mut backlog_bytes) = (Vec::new(), 0, 0);
+        let (mut repairs, mut queued_count, mut backlog) = (Vec::new(), 0, Duration::ZERO);
         self.tick_count += 1;
         context.engine.memory.reset_buffered_bytes();
         for plan in self.list_active_plans() {
@@ -123,12 +123,12 @@ impl Scheduler {
             let is_obtainable = !is_repair || job.is_superseded(context);
             is_link_needed |= job.state.is_running() && !job.state.is_background() && is_obtainable;
             if !is_repair {
-                backlog_bytes += job.count_backlog_bytes(context);
+                backlog += job.estimate_backlog();
             }
             (context.engine.memory).add_buffered_bytes(job.get_buffered_bytes());
             self.advance_preparation(context, plan);
         }
-        context.engine.link_load.backlog_bytes = backlog_bytes;
+        context.engine.backlog = backlog;
         for plan in repairs.into_iter().rev() {
             if let Some(job) = self.jobs.get_mut(&plan) {
                 job.handle_tick(context, false);

@@ -58,8 +58,6 @@ pub(crate) fn compute_coded_factor(sender_count: usize, quorum_size: usize) -> f
 #[derive(Default)]
 pub struct LinkLoad {
     layers: BTreeMap<PlanDigest, LayerDemand>,
-    /// The size of the current stages of all due jobs, admitted or not, as of the last tick.
-    pub(crate) backlog_bytes: usize,
 }
 
 impl LinkLoad {

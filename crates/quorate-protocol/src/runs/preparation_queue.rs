@@ -30,7 +30,7 @@ pub(super) struct PreparationQueue {
 
 /// Returns the time that orders the open `job`.
 pub(super) fn get_ranked_deadline(job: &Job) -> Timestamp {
-    job.instance.get_deadline() + job.get_rank_offset()
+    job.instance.compute_rank_time() + job.get_rank_offset()
 }
 
 impl PreparationQueue {

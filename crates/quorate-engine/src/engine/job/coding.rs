@@ -1,5 +1,7 @@
 //! Which members keep up with a job, and the form of its layers that follows from that.
 
+use std::time::Duration;
+
 use quorate_circuit::Program;
 use quorate_types::ids::{PartyId, PartySet};
 
@@ -8,10 +10,12 @@ use crate::engine::opening::{Coding, Substitute};
 use crate::engine::resources::JobContext;
 use crate::engine::wire_form::{Capacity, LayerDemand, WireForm, compute_coded_factor};
 
-/// A preparation that no job waits for is coded, unless that would save less than this.
+/// A preparation that no job waits for, or a job behind a long backlog, is coded, unless that would save less than this.
 const MAX_BACKGROUND_EXTRA_BYTES: usize = 64 << 10;
-/// Beyond a backlog of this many hops, a further job waits longer for the links than a small committee would delay it.
-const MAX_BACKLOG_HOP_COUNT: f64 = 6.0;
+/// From this backlog on, which is that of 8 reports of 40,000 rows, the due jobs and their uploads fill the links.
+const FULL_LINK_BACKLOG: Duration = Duration::from_secs(6);
+/// Behind 40 such reports, a further job waits longer for the links than a small committee would delay it.
+const LONG_BACKLOG: Duration = Duration::from_secs(32);
 
 /// Returns the members that are likely to send their shares of `layer` in time.
 pub(crate) fn find_senders(context: &JobContext, job: &JobView, layer: u32) -> PartySet {
@@ -30,21 +34,22 @@ pub(crate) fn is_degraded(context: &JobContext, job: &JobView, layer: u32) -> bo
     sender_count < (job.committee_size).min(job.parameters.get_quorum_size() + 2)
 }
 
-/// Returns the hops in which whole committees open `size_bytes` in the coded form, if they fill the links.
-fn count_coded_hops(context: &JobContext, size_bytes: usize) -> f64 {
-    let (engine, quorum_size) = (&*context.engine, context.parameters.get_quorum_size());
-    size_bytes as f64 * compute_coded_factor(engine.committee_size, quorum_size)
-        / engine.config.hop_bytes as f64
-}
-
-/// Returns whether the current layers would fill the links even in the coded form.
+/// Returns whether the running jobs would fill the links even in the coded form, if all had whole committees.
 pub(crate) fn are_links_saturated(context: &JobContext) -> bool {
-    count_coded_hops(context, context.engine.link_load.get_size_bytes()) > 2.0
+    let (engine, quorum_size) = (&*context.engine, context.parameters.get_quorum_size());
+    let coded_bytes = engine.link_load.get_size_bytes() as f64
+        * compute_coded_factor(engine.committee_size, quorum_size);
+    coded_bytes > 2.0 * engine.config.hop_bytes as f64
 }
 
-/// Returns whether so many jobs are due that the bytes of a further one matter more than its hops.
+/// Returns whether the due jobs fill the links, now or once they have their preparations.
 pub(crate) fn has_backlog(context: &JobContext) -> bool {
-    count_coded_hops(context, context.engine.link_load.backlog_bytes) > MAX_BACKLOG_HOP_COUNT
+    context.engine.backlog > FULL_LINK_BACKLOG
+}
+
+/// Returns whether so many PRSS jobs are due that only their bytes matter, and not their hops.
+pub(crate) fn has_long_backlog(context: &JobContext) -> bool {
+    !context.parameters.is_dealt && context.engine.backlog > LONG_BACKLOG
 }
 
 /// Records that `layer` is next, and returns how this party sends its shares of it.
@@ -63,7 +68,9 @@ pub(crate) fn choose_coding(
     let is_degraded = is_degraded(context, job, layer);
     let (engine, quorum_size) = (&*context.engine, job.parameters.get_quorum_size());
     let max_extra_bytes = match *job.assignment.program {
-        _ if job.is_background => MAX_BACKGROUND_EXTRA_BYTES,
+        _ if job.is_background || (has_long_backlog(context) && !is_degraded) => {
+            MAX_BACKGROUND_EXTRA_BYTES
+        }
         Program::Report(_) if !is_degraded || (job.parameters.is_dealt && has_backlog(context)) => {
             engine.config.coding_threshold_bytes
         }

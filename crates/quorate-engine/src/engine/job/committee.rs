@@ -5,7 +5,7 @@
 //! committee larger than configured.
 //!
 //! A preparation starts with a committee of 2t+1, and the other parties only fetch its result
-//! (`journal/preparation-committees.md`). A packed one has all parties. Behind a backlog, a due job with PRSS
+//! (`journal/preparation-committees.md`). A packed one has all parties. Behind a long backlog, a due job with PRSS
 //! gets 2t+2 members, who send half the bytes of 11 (`journal/burst-bytes.md`).
 
 use std::time::Duration;
@@ -18,7 +18,7 @@ use quorate_component::peers::timeouts::{
 use quorate_types::ids::{PartyId, PartySet};
 use quorate_types::time::Timestamp;
 
-use super::coding::{are_links_saturated, has_backlog};
+use super::coding::{are_links_saturated, has_backlog, has_long_backlog};
 use super::layers::Layers;
 use super::state::JobView;
 use crate::engine::Assignment;
@@ -59,7 +59,7 @@ impl Committee {
         // A handoff would take several times as long as a job of one stage.
         let full_size = match has_one_stage {
             true => party_count,
-            false if !context.parameters.is_dealt && has_backlog(context) => {
+            false if has_long_backlog(context) => {
                 (context.engine.committee_size).min(context.parameters.get_quorum_size() + 1)
             }
             false => context.engine.committee_size,
@@ -179,7 +179,7 @@ impl Committee {
             self.size = party_count;
         } else if self.size < self.full_size
             // Chosen members could need a relay although another quorum does not.
-            && (context.peer_view.has_cut_links || !(job.is_background || are_links_saturated(context)))
+            && (context.peer_view.has_cut_links || !(job.is_background || has_backlog(context) || are_links_saturated(context)))
         {
             self.size = self.full_size;
         }
@@ -195,7 +195,8 @@ impl Committee {
             peer.attempt > job.channel.attempt || peer.is_lagging(leading_layer.saturating_sub(1))
         });
         // Without interleaving, the pieces of a later job yield to the earlier jobs, so they show nothing about a member.
-        if is_first || context.engine.mode.interleaves_jobs {
+        // Nor do they behind a long backlog, where each member admits the job at another time.
+        if is_first || (context.engine.mode.interleaves_jobs && !has_long_backlog(context)) {
             self.suspect_late_members(context, job, layers, established_members);
         }
         let serving_members = (members & context.peer_view.healthy_parties) - lagging_members;
@@ -318,9 +319,31 @@ pub(crate) struct CommitteeChange {
 
 #[cfg(test)]
 mod tests {
+    use quorate_circuit::Phase;
+    use quorate_circuit::report::ReportParameters;
+
     use super::*;
     use crate::engine::tests::components::run_test;
     use crate::engine::tests::tentative_plan::Mode;
+    use crate::job_order::compute_size_delay;
+
+    #[test]
+    fn only_a_prss_job_behind_a_long_backlog_gets_one_member_beyond_the_quorum() {
+        for (mode, expected) in [(Mode::Prss, [11, 11, 8]), (Mode::Dealt, [11; 3])] {
+            run_test(mode, |job, context| {
+                (context.parameters.party_count, context.parameters.threshold) = (11, 3);
+                context.engine.committee_size = 11;
+                let mut assignment = job.state.assignment.clone();
+                assignment.program = Program::Report(ReportParameters::new(40_000, 200)).into();
+                assignment.program_context.phase = Phase::Whole;
+                let sizes = [0, 30, 41].map(|job_count| {
+                    context.engine.backlog = compute_size_delay(&assignment.program) * job_count;
+                    Committee::new(context, &assignment).get_size()
+                });
+                assert_eq!(sizes, expected);
+            });
+        }
+    }
 
     #[test]
     fn a_standby_joins_only_the_first_job_and_only_once_it_has_stalled() {

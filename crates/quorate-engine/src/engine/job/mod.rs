@@ -21,6 +21,8 @@ mod run;
 mod state;
 mod transitions;
 
+use std::time::Duration;
+
 use quorate_circuit::Phase;
 use quorate_types::ids::PartySet;
 
@@ -35,10 +37,11 @@ use super::resources::JobContext;
 use super::snapshot::Snapshot;
 use super::{Assignment, Attempt, RunState, RunStatus};
 use crate::engine::context::Context;
+use crate::job_order::compute_size_delay;
 use crate::preparation::AttemptState;
 
-/// A stage counts toward the backlog with at most `hop_bytes` divided by this.
-const MAX_BACKLOG_SHARE_DIVISOR: usize = 16;
+/// The most that one job adds to the backlog, so that a few long lists are none.
+const MAX_JOB_BACKLOG: Duration = Duration::from_secs(1);
 
 /// One plan or one preparation.
 pub(crate) struct Job {
@@ -138,11 +141,13 @@ impl Job {
             + (self.mode.get_pool()).map_or(0, |pool| pool.get_sizes_bytes().1)
     }
 
-    /// Returns what the current stage of a due job adds to the backlog. A few large jobs alone are none.
-    pub(crate) fn count_backlog_bytes(&self, context: &JobContext) -> usize {
-        let run = (self.state.phase.get_run()).filter(|_| !self.state.is_background());
-        let stage_bytes = run.map_or(0, |run| run.executor.get_stage_size_bytes());
-        stage_bytes.min(context.engine.config.hop_bytes / MAX_BACKLOG_SHARE_DIVISOR)
+    /// Returns what a due job adds to the backlog: its size, as the job order counts it.
+    pub(crate) fn estimate_backlog(&self) -> Duration {
+        let assignment = &self.state.assignment;
+        match self.state.is_running() && !assignment.is_preparation() {
+            true => compute_size_delay(&assignment.program).min(MAX_JOB_BACKLOG),
+            false => Duration::ZERO,
+        }
     }
 
     /// Returns the size of the job's checkpoint and segments, which a preemption does not free. The

@@ -267,7 +267,8 @@ impl JobState {
                     .0
                     .saturating_add(size_rank + order_rank),
             },
-            rank_per_layer: self.rank_per_layer,
+            // No deadline is near, so preparations finish one after another and free their memory early.
+            rank_per_layer: self.rank_per_layer * u64::from(!self.is_background()),
             base_layer: run.map_or(0, |run| run.executor.get_base_layer()),
             next_layer: run.map_or(0, Run::get_opened_count),
         }
