@@ -184,7 +184,8 @@ impl<E: Environment> AuditExport<E> {
         self.filter = next_filter;
         self.page_job_count = match self.client.environment.get_time() - started_at {
             duration if duration < STEP_DURATION => {
-                (2 * self.page_job_count).min(MAX_BATCH_JOB_COUNT)
+                let factor = if duration < STEP_DURATION / 2 { 4 } else { 2 };
+                (factor * self.page_job_count).min(MAX_BATCH_JOB_COUNT)
             }
             duration if duration < 2 * STEP_DURATION => self.page_job_count,
             _ => (self.page_job_count / 2).max(MAX_LARGE_ITEM_COUNT),
