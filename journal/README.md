@@ -108,6 +108,7 @@ One file per design decision: the problem, the options, their measurements and w
 - [Upgrading one bank at a time](rolling-upgrades.md)
 - [The top of the hour](top-of-the-hour.md)
 - [Scheduling a burst, with and without faults](scheduling.md)
+- [The bytes and hops of a burst at 11 parties](burst-bytes.md)
 - [Direct or coded openings](wire-forms.md)
 - [The order of a layer's copies](copy-order.md)
 - [CPU time and memory of a party](cpu.md)

@@ -334,7 +334,8 @@ mod tests {
                 (context.parameters.party_count, context.parameters.threshold) = (11, 3);
                 context.engine.committee_size = 11;
                 let mut assignment = job.state.assignment.clone();
-                assignment.program = Program::Report(ReportParameters::new(40_000, 200)).into();
+                let program = Program::Report(ReportParameters::new(40_000, 200));
+                assignment.program = std::sync::Arc::new(program).into();
                 assignment.program_context.phase = Phase::Whole;
                 let sizes = [0, 30, 41].map(|job_count| {
                     context.engine.backlog = compute_size_delay(&assignment.program) * job_count;
