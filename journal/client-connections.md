@@ -56,14 +56,19 @@ One bank with a party saves 30 inputs, in seconds over four runs, or two for Pyt
 | 100 | 0.5 to 0.9 | 0.4 to 0.5 | 0.7 to 0.8 | 0.5 to 0.8 |
 | 40,000 | 1.5 to 1.7, and 8.1 at a load average of 140 | 1.3 to 2.1 | 2.2 to 2.6 | 1.9 to 2.3 |
 
-The slow run probably had the six turns of a saturated host. Whether that rule is still needed was not measured.
+The slow run probably had the six turns of a saturated host.
+
+## Turns
+
+- **A process waits in the order of its job's name**, which [the parties share](upload-scheduling.md#job-by-job). It sleeps on the lock of the process before it, so only the first one polls. Holders with later jobs
+  count only toward twice the limit. Otherwise the four processes that start first would keep the bank's earliest job waiting.
+- **A gateway reports how many banks use it**, and the 2,048 turns are divided by that. This replaced two further turns per input saved within 4 s, which needed three waves: a lone bank of 600 takes 1.9 s instead of 4.2 s.
+  In the first moments of an hour the count is too low, which by count adds about 4,500 processes at 1,500 banks.
+- **A saturated host no longer falls to six turns.** That rule dates from clients that dialed all parties. It made a slow host's bank pay five waves of round trips, which fits the 10 to 13 s that one such
+  bank took on separate machines. Without it, 416 processes on 4 cores take 0.96 times as long as two per bank. `quorate-bench overload` was not repeated.
 
 ## Still open
 
-- **With a process per job, the jobs of many banks all end late.** On separate machines 250 banks took 39 s, with the new uploads and full links, but the median job took 37 s. The likely cause is that turns go
-  in the order in which processes start, and gateways serve by deadline, which a process learns only once it has a turn. One bank that starts a job last delays it. A turn holder could cache
-  the deadlines of all open jobs, by which the waiting processes would then queue. A manifest has the right order.
-- A bank that submits alone among hundreds still takes about three times as long as before: three waves of turns, through distant gateways. A gateway that reported its queue could end both at once.
-- The 2,048 turns and the 4 s are estimates. Only separate machines can tune them.
+- The 2,048 turns are an estimate. Only separate machines can tune it.
 - A submission takes four round trips before its upload: TCP, TLS, the definition and the slot. The slot of a single job could be read with its definition.
 - At 1,500 banks, parsing the roster is a third of a process's CPU time, and decoding a list of 40,000 rows a tenth. A manifest pays both once.

@@ -71,47 +71,93 @@ The simulator ran 200 seeds each with PRSS, dealt and coded inputs. Seeds 100000
 
 **A saved input's copies first ended as soon as every reachable party had one.** A party that returned a second later then had to repair it, and one job of `tail.rs` took 3.17 times its time. They now wait 3 s.
 
-## A review of the first version
+## Memory and the window
 
-A model that wrote none of it read the scheduler, and found these regressions. Nothing of them had run.
+A model that wrote none of the first version read it, and found regressions against 0.5.0. The first repair left the largest bank's memory out of the limit, so two stalled banks still blocked the others.
+A second reading of that repair found no further fault in it, but no test of two of its rules. The present rules are in `ledger.rs`.
 
-| finding | state |
+| regression | cause | rule now |
+| --- | --- | --- |
+| A limit of 3 MiB was exceeded by 7%, and a party without memory held three copies. | Each of three fixed parts admitted one transfer too many, and an upload counted twice although its copies share its buffer. | A transfer must fit, and a queue may use what the others leave. |
+| Two stalled banks blocked those without a party, and three all large copies. | A reservation was final, and the rank gave a stalled bank the memory again. | Three banks get one transfer at any size. A bank that has exceeded a turn loses that right for 10 s, and the last quarter of the memory. |
+| A copy for an unknown job stayed while its sender asked. | It was complete, and so had no turn. | It moves to the memory of slow transfers after a turn. |
+| A bank's partial copies were either unbounded or evicted while their sender waited. | | The bank starts no further one until it has completed some. Eviction starts at 64 MiB. |
+| Four slow senders filled the smallest window. | A receiver cannot tell them from its own slow link. | Below 64 Mbit/s, a source without a grant gets one of 32 KiB, which doubles as it delivers. |
+
+**Such a grant at every rate was rejected by count.** Started transfers go first, so each source's head would overtake the common order, and at 100 parties these grants alone would be most of the traffic.
+The bound that remains: more than four banks that each trickle 64 MiB fill the memory of slow transfers, and then keep their reservations.
+
+## Job by job
+
+On separate machines all 30 inputs of a bank advanced together. **The wrong guess was the window.** In the model, with all 330 inputs, the jobs were saved in order from 0.8 to 1.4 s, where the
+bytes take 0.8 s, and a window of 64 MiB from the start changed that by 20 ms. The order was lost at the banks' hosts:
+
+- A waiting process knows only its job's name, and the parties ordered by the deadline, which differs by milliseconds among jobs that are created together.
+- A bank's few turns could all belong to late jobs. The parties serve those last, so every early job waited for that bank.
+
+| option | outcome |
 | --- | --- |
-| One bank could take all memory, since the share per bank was gone. | What the largest bank holds now delays only that bank, and it gets a quarter of the memory for slow transfers. **Two banks together can still block the banks without a party, and three the large copies.** A copy for an unknown job stays while its sender asks. |
-| A copy under another input's header postponed that input's repair for good. | It counts only if its own bank's slot has the header, and for 10 s. Only the bound has a test. |
-| Stalled partial copies, and ranges after a gap, had no bound. | A bank keeps one partial copy beyond the queue's memory. Ranges after a gap end with their transfer's turn, which has no test. |
-| Four slow senders fill the smallest window. | Open. A first grant for every source needs an index of the waiting sources, or each event would scan the queue. |
+| a cache of all open jobs' deadlines at the bank | Not built. It needs a new request, and the first wave still has no order. |
+| the name alone | A job that is due in seconds would wait for one that is due in an hour. |
+| the deadline rounded up by at most an eighth of the time for inputs, then the name | Built, as `compute_rank_time`. Jobs that are created within 2 s straddle a step of 67 s in 3% of the cases, and then have two orders. |
+| a hash of the name | Shell loops and `xargs -P` start jobs by their numbers, which this would reorder. So the last number counts. |
 
-## Tests that changed
+With 120 banks, ten jobs and 25 Mbit/s on every link, the jobs now get their last inputs after 5.6, 7.4, 11.4, 12.5, 14.0, 16.6, 18.7, 18.8, 20.5 and 21.5 s, with full links.
 
-The first version loosened several fault tests, which the project's rules forbid. The review listed them.
+## Ramp and faults
 
-| test | state |
+One host with emulated links of 20 to 150 ms, with priority over its other load. One bank saves 30 inputs of 40,000 rows, once each, in seconds. Release 0.5.0 is a release build, and the others are development builds.
+
+| case | 0.5.0 | before | after |
+| --- | --- | --- | --- |
+| two banks with a party, each alone | 1.2, 1.3 | 1.8, 2.0 | 1.3, 1.6 |
+| its party is frozen for 2 s, from -0.2, 0.2 or 0.5 s | 2.6, 3.2, 3.1 | 2.6, 3.2, 3.7 | 2.6, 2.8, 3.3 |
+| its party is killed | 1.9 | 2.2 | 2.1 |
+| one of 600 banks, without a party; with a manifest | 1.7 | 4.2; 2.9 | 1.9; 1.8 |
+| the last of ten banks without faults, which the host's cores limit | 2.2 | 3.3 | 2.9 |
+| the same with a kill and five freezes, two schedules | 4.6, 5.5 | 4.8, 5.8 | 5.1, 5.2 |
+
+- **A source's cap was what it had delivered**, and so only doubled per round trip. It is now the rate of the current burst. In the model that alone saves a lone bank up to 0.2 s, and 11 banks nothing.
+- **A proposal was relayed through the connected party with the lowest index**, which could be the frozen one that its upload had just left. It now follows the upload. A silent gateway is also asked again.
+  The last row shows no gain above the noise: each of 30 processes picks another gateway, so the next freeze hits one of them. One gateway for all would avoid that, and by count cost 0.7 s on its uplink.
+- **A host without CPU time kept its clients.** At 100 parties one bank took 150 s, against 20 s in the median. Its party answered in time, and reported the other banks' copies as progress. It now declines
+  once its event loop is 40% busy and heartbeats are 0.5 s late; at an ordinary party of 100 they were 0.2 s late in the 99th percentile. With one of 31 parties on a twentieth of a core,
+  its bank took 10.4 and 10.7 s against 15.0 s, and the others 5 to 6 s. A link that only looks full was no usable trigger, because it did at an ordinary party for a third of the time.
+
+## Overload
+
+Once each, on the same host. While other programs took most of its cores, the third row had 42.8 and 88.6 s, and every client changed its gateway once.
+
+| scenario | two per bank, s | all at once, s |
+| --- | --- | --- |
+| bare quorum, on 4 cores | 16.4 | 15.8 |
+| many banks | 13.1 | 14.4 |
+| 120 banks on 25 Mbit/s | 24.7 | 23.0 |
+| `quorate-bench uneven`, whose bytes take 47 s | | 66 |
+
+At 16 parties, a bank at 10 Mbit/s saves 12 coded inputs in 7.8 s, within their deadline of 25 s. New receipts and signatures now also extend a progress timeout.
+
+## Tests that differ from 0.5.0
+
+The first version had loosened several fault tests. Those of memory, eviction and frozen senders have their limits again, and `tests/routes.rs` has the cases of the deleted routing rules.
+One of them found that dealt shares which left before the link was measured never counted as filling it.
+
+| test | difference |
 | --- | --- |
-| `a_frozen_sender_blocks_no_other_bank…` | Restored without memory. The frozen bank holds two transfers, where it held one. |
-| `receivers_without_memory_hold_back…` | Its limit of 3 MiB is exceeded by 7%, and is an expected failure. It holds at 6 MiB. |
-| `a_blocked_disk_at_the_own_party…` | Both old limits of time hold, and that of memory at 3 MiB. Without memory it is an expected failure. |
-| the tests of eviction, and of turns | **They use 4 MiB in place of no memory**, with the sizes of the three queues in place of a share per bank. |
 | `a_fast_link_gives_each_party_its_own_copy` | **A relay may forward two of 30 uploads**, where it forwarded none. The design proves the link with them. |
-| `a_slow_link_carries_one_copy…`, `small_inputs_do_not_renew…` | The order at every party, and an assertion that the link was saturated, are restored. |
-| `an_upload_that_two_parties_store_before_the_deadline_…` | It delays the third share from any sender, since another gateway delivered it in time. |
-| `denials_from_before_the_decision_…` | It keeps the copy from the fourth party until it has read the status, and **drops the packets in transit** at the restart. Those had delivered the bundle that the test needs to be lost. |
+| `overlapping_small_bundles…` | Only the case of a constant delay has a test. A growing one is a slow link, which ranges with data measure. |
+| `an_upload_that_two_parties_store_before_the_deadline_…` | It delays the third share from any sender, since another gateway delivered it in time. Its assertion is unchanged. |
+| `denials_from_before_the_decision_…` | It keeps the copy from the fourth party until it has read the status, and drops the packets in transit at the restart. Those had delivered the bundle that the test needs to be lost. |
 | `two_alternating_outcomes…` | Removed: outcomes now travel only toward the bank. |
-
-**These cases have lost their test, and need one in the model:**
-
-- The six of `transfer::route::tests`: a burst and the silence timeout, no samples on a congested link, a late sample, a saturated relay of a very slow bank, an unmeasured relay on a congested link, and overlapping small bundles.
-- The five of `sender.rs`: a saturated party's copy, the route after an outage, shares for unreachable parties, a returning party's share, and slow rounds at 49 parties.
-- `a_gateway_keeps_a_dealt_upload_for_a_round_of_ranges_on_a_slow_link`.
-- The cases at 10 Mbit/s of `an_announced_bundle_waits_for_no_probe`. `a_lone_upload_waits_for_no_grant` covers only a fast link.
+| `saturated_host_has_few_turns…` | Removed with [its rule](client-connections.md#turns). |
 
 ## What remains
 
-- **Measure the paced slow link on a quiet machine.** Log each range and answer of the slow party, with its delay and the rate: every cause above showed there, and none in the model.
-- **A gateway orders only what is announced.** With all inputs announced, the model saves them job by job. A bank's processes take their few turns in the order of arrival, so every job waits for some bank's last turn.
-- **Repair has its own scheduler.** `GrantQueue` knows only ranks, sizes and sources. A fetch can enter it with its holder as the source and a deferred rank, and request the range that it is granted.
-  `Link` can then replace the other estimators, starting with `ListPrefetch` and `LinkReservation`.
-- **Other traffic takes about 15% of a slow uplink**: votes, the bank's relayed proposals and their repetitions, heartbeats, and TCP's acknowledgements of what all other banks relay to that party.
+- **Inputs should precede the jobs' traffic.** Ranges get 35% of a connection and jobs 60%. Now that jobs start early, they delay the last input, which a whole job must follow. By count, a strict
+  priority saves 0.5 s of the main job at 600 Mbit/s. It needs a bound, so that a due job does not wait for 1,500 banks. Not measured.
+- **Proving the link costs 0.4 s before the first copy**, and 4 to 5 s at 100 parties, where a busy relay looks like a slow link. The party's own sending rate could prove it, but is outdated just when a link has become slow.
+- **A client waits 15 s for a silent own party at 100 parties**, because `compute_fallback_deadline` scales its timeout twice.
+- **Repair keeps its own scheduler.** `GrantQueue` fixes a transfer's source, and reserves its whole size. A fetch chooses a source per request, takes chunks from several, and proves losses. Sharing the queue
+  would delete only `lane.rs`, since catch-up and share recovery also use `RequestWindow`. The useful step is one window for both, so that a slow downlink has one limit.
+- **The estimators are not one yet:** `Link`, `ArrivalRate`, the sources' rates, `HostLoad`, `RequestWindow`, and those of the own link in the service.
 - **A gateway with a fast link keeps all banks that chose it.** Its report could name its backlog, so that the last clients of a long queue move.
-- **The own bank is first in the task queue, but not on the cores.** A lower scheduling priority for the compute threads would favour its clients. That was not measured.
-- **Delay from a lack of CPU time looks like a slow link.** A party then uses a relay and a small window. Twice the heartbeats' delay is allowed for, which was too little on the shared host.

@@ -253,6 +253,86 @@ fn a_partial_bundle_whose_sender_waits_for_a_grant_is_not_evicted() {
 }
 
 #[test]
+fn the_partial_bundles_of_many_banks_are_not_evicted_while_they_wait_for_a_blocked_disk() {
+    const PREFIX_BYTES: usize = 300_000;
+    let mut network = Network::new(FAST_MBIT);
+    for index in 0..21 {
+        send_partial_copy(&mut network, (20 + index as u16, index), 0..PREFIX_BYTES);
+    }
+    // Unwritten copies take all the memory.
+    network.nodes[5].is_disk_blocked = true;
+    for index in 100..104 {
+        let mut range = build_range(index);
+        range.id.bank = BankId(index as u16);
+        network.send_to_party(GATEWAY, index, range);
+    }
+    network.nodes[5].receiver.set_limits(SMALL_LIMITS);
+    network.run_for(TURN_TIMEOUT + TURN_TIMEOUT / 10);
+    for _ in 0..20 {
+        for index in 0..21 {
+            let bytes = PREFIX_BYTES..PREFIX_BYTES + 100;
+            assert_eq!(
+                send_partial_copy(&mut network, (20 + index as u16, index), bytes),
+                PREFIX_BYTES
+            );
+        }
+        network.run_for(Duration::from_secs(1));
+    }
+}
+
+#[test]
+fn the_stalled_partial_bundles_of_many_banks_are_evicted_oldest_first() {
+    const PREFIX_BYTES: usize = 300_000;
+    let mut network = Network::new(FAST_MBIT);
+    network.nodes[5].receiver.set_limits(SMALL_LIMITS);
+    for index in 0..21 {
+        send_partial_copy(&mut network, (50 - index as u16, index), 0..PREFIX_BYTES);
+        network.run_for(TURN_TIMEOUT);
+    }
+    network.run_for(EVIDENCE_LIFETIME);
+    for index in 0..21 {
+        let received_bytes = send_partial_copy(&mut network, (50 - index as u16, index), 0..0);
+        assert_eq!(received_bytes, usize::from(index >= 2) * PREFIX_BYTES);
+    }
+}
+
+#[test]
+fn ranges_after_a_gap_end_with_the_turn_of_their_transfer() {
+    let received_sizes = [TURN_TIMEOUT / 2, 2 * TURN_TIMEOUT].map(|pause| {
+        let mut network = Network::new(FAST_MBIT);
+        send_partial_copy(&mut network, (20, 0), 100..200);
+        network.run_for(pause);
+        send_partial_copy(&mut network, (20, 0), 0..100)
+    });
+    assert_eq!(received_sizes, [200, 100]);
+}
+
+#[test]
+fn copies_for_an_unknown_job_keep_the_memory_only_for_one_turn() {
+    let mut network = Network::new(FAST_MBIT);
+    network.nodes[5].receiver.set_limits(NO_MEMORY);
+    network.nodes[5].is_disk_blocked = true;
+    let send_copy = |network: &mut Network, bank: u16| {
+        let mut range = build_range(bank.into());
+        (range.id.bank, range.id.job) = (BankId(bank), "unknown".parse().unwrap());
+        network.send_to_party(GATEWAY, bank.into(), range);
+        network.get_status(bank.into()).granted_bytes > 0
+    };
+    let outcomes = [20, 21, 22, 23].map(|bank| send_copy(&mut network, bank));
+    assert_eq!(outcomes, [true, true, true, false]);
+    for _ in 0..8 {
+        // The verification cannot start without the job.
+        for (id, _) in std::mem::take(&mut network.nodes[5].unwritten_copies) {
+            network.run_party(GATEWAY, |receiver, context| {
+                receiver.handle_outcome(context, &id, None)
+            });
+        }
+        network.run_for(TURN_TIMEOUT / 6);
+    }
+    assert!(send_copy(&mut network, 23));
+}
+
+#[test]
 fn the_memory_does_not_grow_with_the_number_of_banks_and_no_byte_is_sent_twice() {
     const LIMITS: TransferLimits = TransferLimits {
         guaranteed_bytes: 0,
@@ -300,10 +380,7 @@ fn a_copy_to_store_waits_neither_for_uploads_nor_for_withdrawn_copies() {
     assert!(announce_range(&mut network, 40, build_range(40)));
     network.run_for(TURN_TIMEOUT + TURN_TIMEOUT / 10);
     let granted = list_granted(&network);
-    assert!(
-        granted.contains(&24) && !granted.contains(&23),
-        "{granted:?}"
-    );
+    assert!(granted.len() == 7 && !granted.contains(&23), "{granted:?}");
 }
 
 #[test]
