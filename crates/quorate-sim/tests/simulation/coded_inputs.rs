@@ -113,6 +113,22 @@ fn random_scenarios_keep_every_promise_with_many_banks_and_changes_of_the_partie
     run_seeds([FIRST_EPOCH_SEED, FIRST_DEALT_SEED + FIRST_EPOCH_SEED], 10);
 }
 
+/// Replacements meet a restored disk. One of these schedules has once left a job unfinished.
+#[test]
+#[ignore = "takes minutes"]
+fn exhaustive_replacements_meet_a_restored_disk_in_many_schedules() -> TestResult {
+    (0..600).into_par_iter().try_for_each(|seed| {
+        let scenario = Scenario {
+            seed,
+            ..Scenario::from_seed(FIRST_CODED_SEED + 135)
+        };
+        scenario
+            .run_simulation()
+            .map(drop)
+            .inspect_err(|_| eprintln!("seed {seed}"))
+    })
+}
+
 #[test]
 fn both_forms_and_replacements_mix_in_one_job() -> TestResult {
     run_in_both_modes(|mut simulation, mut job| {

@@ -185,3 +185,10 @@ fn lose_sharing_after_reads(party_count: u8, stop_delay: Duration) -> TestResult
 fn a_quorum_whose_parties_have_read_two_sharings_of_a_sum_gives_the_right_result() -> TestResult {
     ([4, 7].into_par_iter()).try_for_each(|count| lose_sharing_after_reads(count, 3 * SECOND))
 }
+
+/// The spare parties stop before their denials prove the loss.
+#[test]
+#[ignore = "second tier"]
+fn a_quorum_replaces_the_sharing_of_a_sum_that_only_stopped_parties_may_hold() -> TestResult {
+    ([4, 7].into_par_iter()).try_for_each(|count| lose_sharing_after_reads(count, SECOND))
+}

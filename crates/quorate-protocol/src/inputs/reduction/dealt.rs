@@ -2,7 +2,7 @@
 //!
 //! Each choice of dealers gives other polynomials, so a register of the job decides one sharing. A party gives it a
 //! receipt once its own share is on disk. Until the job is archived, every party then needs its share, and reads
-//! and repairs it like that of a reshared input. A lost sharing is replaced from the inputs.
+//! and repairs it like that of a reshared input. A sharing with too few responsive holders is replaced from the inputs.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -55,8 +55,10 @@ struct DecidedSum {
     position: u32,
     /// Its ID is the header under which the store serves the share, so a repair never mixes two sharings.
     replacement: Replacement,
-    /// Whether too few parties hold their shares, so that the parties decide another sharing.
+    /// Whether too few responsive parties hold their shares now, so that the parties decide another sharing.
     is_lost: bool,
+    /// Whether this party may have given a receipt for another sharing.
+    has_successors: bool,
     /// The blob with this party's share.
     needs: NeedSet,
 }
@@ -260,6 +262,7 @@ impl DealtSums {
                 position,
                 replacement,
                 is_lost: false,
+                has_successors: false,
                 needs: NeedSet::default(),
             };
             if let Some(previous) = self.decided_sums.insert(id, sum) {
@@ -314,7 +317,7 @@ impl DealtSums {
             .update_retention(context, sources.content, |_, (part, id), job| {
                 is_kept(job)
                     && (self.decided_sums.get(&part.header))
-                        .is_none_or(|sum| sum.is_lost || sum.replacement.id == id)
+                        .is_none_or(|sum| sum.has_successors || sum.replacement.id == id)
             });
     }
 
@@ -380,14 +383,15 @@ impl Reductions {
             if !has_job(directory, &job) || is_deferred {
                 continue;
             }
-            if !dealt.is_decided(id) {
-                dealt.apply_decisions(context, (sources, directory), &job);
-            }
+            dealt.apply_decisions(context, (sources, directory), &job);
             exchange.lost_position = dealt.decided_sums.get_mut(&id).and_then(|sum| {
-                // The few parties that hold their shares have no proof of their own.
-                sum.is_lost |= sources.store.is_lost(sources.content, sum.replacement.id)
+                let header = sum.replacement.id;
+                let is_proven = sources.store.is_lost(sources.content, header);
+                // The few parties that hold their shares have no evidence of their own.
+                sum.is_lost = is_proven
                     || exchange.count_loss_reports(sum.position) > dealt.keys.parameters.threshold;
-                sum.is_lost.then_some(sum.position)
+                sum.has_successors |= sum.is_lost;
+                (is_proven || sources.store.is_unavailable(header)).then_some(sum.position)
             });
             if dealt.is_decided(id) || !exchange.has_waiting_job() {
                 continue;
@@ -397,7 +401,12 @@ impl Reductions {
                 .iter_held_replacements(sources.content, to_part(id))
             {
                 let (key, value) = (
-                    find_open_register(directory.get_registers(), &job, id, exchange.lost_position),
+                    find_open_register(
+                        directory.get_registers(),
+                        &job,
+                        id,
+                        dealt.decided_sums.get(&id).map(|sum| sum.position),
+                    ),
                     encode_value(&Decision {
                         epoch: dealt.keys.roster.get_epoch(),
                         id,

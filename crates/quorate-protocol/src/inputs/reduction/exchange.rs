@@ -160,7 +160,7 @@ impl Exchange {
         self.is_awaited || self.requests.values().any(|request| request.is_awaited)
     }
 
-    /// Returns how many parties have found the sharing at `position` lost.
+    /// Returns how many parties cannot repair their shares of the sharing at `position`.
     pub(super) fn count_loss_reports(&self, position: u32) -> usize {
         (self.requests.values())
             .filter(|request| request.lost_position == Some(position))

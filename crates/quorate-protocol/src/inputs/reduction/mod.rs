@@ -456,10 +456,11 @@ impl Reductions {
             return;
         };
         let exchange = &mut reduction.exchange;
-        exchange.is_awaited = self
-            .waiters
-            .values()
-            .any(|waiter| waiter.ids.contains(&(id, None)));
+        let is_unreadable = |waiter: &Waiter| {
+            exchange.lost_position.is_some() && waiter.ids.contains(&(id, Some(false)))
+        };
+        exchange.is_awaited = (self.waiters.values())
+            .any(|waiter| waiter.ids.contains(&(id, None)) || is_unreadable(waiter));
         exchange.needs_share = context.now < reduction.needed_until
             || match &self.dealt {
                 Some(dealt) => exchange.has_waiting_job() && !dealt.is_decided(id),
