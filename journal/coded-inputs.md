@@ -16,8 +16,11 @@ A report only adds its inputs, so they do not need degree t. [The manual](../doc
 | 31 parties | 7.9 (7.7 to 8.1) → 8.4 (8.1 to 8.5) | 1.90 → 1.82 | 85.1 → 74.0 | 7.6 → 3.0 |
 | **a further bank** (first two rows) | | 10.8 → 6.8 ms | 0.315 → 0.127 | 0.329 → 0.111 |
 
-The bytes of a further bank meet their target of 0.14 MB. Its CPU time misses that of 3 ms, and the coded arithmetic is 1.1 ms of the 6.8; the rest is not profiled.
+The bytes of a further bank meet their target of 0.14 MB. [Its CPU time](input-segments.md#with-coded-inputs) misses that of 3 ms.
 With fast links and few banks the form gains no time, because the reduction adds hops.
+
+**The default is counted, not measured.** At 11 parties the reduction costs 1.5 MB and a hop of 0.1 s more than degree t, and a bank saves 0.19 MB. At 600 Mbit/s a lone job
+so gains from about 50 banks on, and 30 overlapping jobs from about 12. The limit of 32 lies between them, and leaves the usual 11 banks their spare copies. With d = 1 nothing is saved.
 
 `measure_coded_inputs` of `quorate-api`, 40,000 rows, in the optimized test build on one core of a loaded machine. The better of two runs:
 
@@ -49,8 +52,8 @@ Counted bytes that a party receives per sum of 40,000 rows if all peers answer, 
 | option | 11 parties | 31 | 100 | hops |
 | --- | --- | --- | --- | --- |
 | a stage of the engine opens the total under a mask m | 1.6 MB | 2.1 MB | 2.2 MB | 2 to 3, and with dealt randomness only once the plan is bound |
-| **with PRSS: the same opening outside the engine** | 2.1 MB | | | 3 |
-| **with dealt randomness: 2t+1 parties reshare their shares** | 3.0 MB | 1.5 MB | 1.7 MB | 8 |
+| **with PRSS: the same opening outside the engine** | 1.5 MB | | | 2 |
+| **with dealt randomness: 2t+1 parties reshare their shares** | 3.0 MB | 1.8 MB | 2.0 MB | 5 |
 
 - **The stage** needs a new kind of segment that deals m both packed and with degree t, an opening with 34 lanes, exceptions in the integrity check, a variable that every algorithm retains, and sharing across the jobs of a set.
   I looked for a local way to pack m from ordinary masks. Their secrets are at the point 0 and a lane's is not, so there is none.
@@ -60,12 +63,21 @@ Counted bytes that a party receives per sum of 40,000 rows if all peers answer, 
 
 In the simulator, with 100 ms per hop and a report of 20 rows, from the last receipt to the result:
 
-| | degree t | coded | coded, with n-(2t+1) parties frozen at one of 8 instants |
+| | degree t | coded, all by request | with the first fragments and the dealers' pieces sent unasked |
 | --- | --- | --- | --- |
-| 11 parties, PRSS | 0.85 s | 1.05 s | 1.06 to 1.07 s |
-| 10 parties, dealt | 1.48 s | 2.34 s | 2.38 to 3.64 s |
+| 11 parties, PRSS | 0.85 s | 1.05 s, 220 fragments | 0.96 s, 154 fragments |
+| 10 parties, dealt | 1.48 s | 2.34 s | 2.02 s |
 
-The worst case is a dealer that stops after its selection, which costs the timeout of 1 s and a second round.
+Each omitted request is one hop: that for the fragments in both modes, and that for the pieces and its answer with dealt randomness. The five that remain are the fragment, the piece,
+the checks, the endorsement and the acceptance. On one saturated host, two jobs at 31 parties did not gain: 7.1 to 8.0 s before, and 6.9 to 7.7 s after.
+
+| option | outcome |
+| --- | --- |
+| Every dealer sends its piece in place of its offer, and the receiver keeps it across rounds. | Built, for lists of one range. It costs n instead of 2t+1 pieces: 0.3 MB of a job's 92 at 100 parties. |
+| With PRSS, ask the next d+1 punctual peers for their pieces, and all once the own piece is a second old. | Built. A timer from the request would have expired under any load, which is when the bytes matter. |
+| Ask the peers whose symbols arrive first. | Not built: it needs no timer, but adds a hop on equal links. |
+| Ask fewer peers with dealt randomness. | Not built: it saves 0.2 MB at 100 parties, and waits for the median peer instead of the first third. |
+| Store a share before its checks have opened. | Not built: it saves a hop, but a corrupted dealer's sharing could be decided. |
 
 ## What failed
 
@@ -78,23 +90,42 @@ The worst case is a dealer that stops after its selection, which costs the timeo
 | One party could have any input named as having wrong seeds, and a change of the parties would have erased it. | the same | such reports only fail a job, and t+1 of them take precedence in naming |
 | One piece with a wrong checksum of another block hid all correct ones. | the same | any d pieces that agree |
 | One failed check released a correct piece, and a signed piece with non-canonical elements could not be repaired under its name. | the same | a second check; such an upload is refused |
+| On links that keep failing, a sum at 16 parties was not decided in 300 s. Any party that missed a dealer started a round, and every round discarded the offers. | an old test with processes, once the default changed | Pieces outlast the rounds. That test takes 24 s. |
+| At 100 parties a hop takes up to 2 s, so the dealers' timeout of 1 s restarted rounds. | separate machines | the timeouts and repetitions of a sum scale with n |
+| A lost sharing failed its job, and two sums with equal 96 bits shared one register. | reading | A register has a position, and a sum continues at the next one. |
+| That replacement first needed a proof of the loss, which a bare quorum cannot get. | a model-labelled review | t+1 current reports suffice |
+| A gateway cut any upload with a coded header into pieces, which took seven times the largest upload in memory. Every receiver of a whole upload cut all n. | reading | The size must fit the job, and a receiver cuts its own. |
+
+**Seed 10000000135 once left a job unfinished, and the cause is unknown.** It passes at `8be0bfea`, the commit that records the failure, so it failed on code that was never committed.
+Its scenario also passes under 2,000 other schedules at that commit. `exhaustive_replacements_meet_a_restored_disk_in_many_schedules` repeats that search.
+
+## Wrong seeds
+
+A client can give wrong seeds to the n-(2t+1) parties whose receipts it does not need. The job then needs all 2t+1 others, and its status names the bank while it waits for one.
+With dealt randomness that is a loss against degree t, where t+1 parties repair a share. No cheap fix is complete, because an absent party's seeds cannot be verified, and degree 2t has no spare share.
+
+| option | what it gives |
+| --- | --- |
+| The holders of a seed pass it on. | Nothing: a client can give 2t+1 parties unrelated seeds. |
+| The 2t+1 others give the party an explicit share as soon as it finds its seeds wrong. | Only a failure between the receipt and that repair stalls. It needs a new blinded exchange, and a stored share per input. |
+| The party proves the deviation by opening its key agreement, and the job fails at once. | A lost report instead of a late one. |
+| With that proof, a register drops the input from the sum. | The only complete fix. The result would then no longer be a function of the plan, so certificates and minimums must name the dropped banks. |
+
+The same bank can withhold the report by not submitting, so none was built.
 
 ## What remains
 
-1. **Select it by default** above 13 parties and from about 64 banks, in `JobParameters::build_specification`. Before that:
-   - Run 5,000 seeds of each kind from 10,000,000,000. So far 3,100 have run, all before the last fixes.
-   - Add tests with real processes: an upgrade from 0.5.0 with carried inputs, min-holders batches, a restatement, and `chaos`.
-   - Find out why it is slower on separate machines: 250 banks and 30 processes took 51 s against 39 s (one run each at 767274ba, before the gateway's split). Measure 100 real parties.
-   - Let an amendment change the form, since it now keeps the series' own. Add a coded job to the fixtures, a fuzz target for the header, and the form to the threat model and to `job show`.
-2. **Cut the hops with dealt randomness.** They are: request, fragment, offer, request, piece, checks, endorsement, acceptance, with a tick of 20 ms between most. Pushing the first range's fragments saves one.
-   Sending small pieces with the offers saves two, for half as many bytes again. Storing a share before its checks have opened saves one.
-3. **Ask fewer peers.** A party asks all of them for fragments, and needs d. Asking 2t, and the others after a timeout, saves a third.
-4. **Sum the headers without the pieces.** A party now repairs every missing piece before it supplies its mask share, although with PRSS d parties with all pieces suffice.
-5. **Ranges.** The exchange works range by range, but a sum is in memory whole, and the engine gets all rows at once.
+1. **Add an input to its sum at its receipt.** A party now reads it again, and repeats the key agreement, the keystreams and the tags: about 0.8 ms of its 4.9. The sum's key comes from the slot's record,
+   which follows the upload, and an upload that is never saved must be subtracted although nothing references it. Keeping the verified terms instead takes 0.4 MB for each of hundreds in progress.
+2. **Lists of several ranges** still request each dealer's pieces, and so restart with a failing link. A sum is in memory whole, and the engine gets all rows at once.
+3. **Sum the headers without the pieces.** A party now repairs every missing piece before it supplies its mask share, although with PRSS d parties with all pieces suffice.
+4. **Converge sooner at 100 parties.** If a preferred dealer is 0.4 s late, every party selects other dealers, and all adopt the greatest selection a hop later. Staggered proposers would save the wasted combinations.
+5. Run 5,000 seeds of each kind from 10,000,000,000; 3,300 have run since the gateway's split. Three fail, as they do without coded inputs: 286 and 1000000028 with a small memory budget, and 550 in a restatement. Add a coded job to the fixtures of the release, and a fuzz target for the header.
 
 Traps:
 
-- A plan must read one dealt sharing of a sum. Shares of two sharings open to wrong values, so a lost sharing fails the job although its inputs are intact. That takes t+1 lost disks before a repair.
-- The register of a sum is named by 96 bits of its ID. A bank that finds two colliding inputs, in 2^48 steps, can stall one job.
+- Parties that have read different sharings of a sum fail one check and repeat the attempt. The store serves a sharing under its own ID, so that no repair mixes two.
+- A series keeps its form. One that an earlier release created, or that has outgrown 13 parties, needs `job amend --coded-inputs`. An input of release 0.1.0 is not carried across any amendment.
 - With dealt randomness, pieces are repaired from t+1 helpers even where d is smaller, because they share a store with the other inputs.
-- A job with wrong seeds fails only once max(n-2t, t+1) parties report them. With fewer reports and further parties down it waits, as it does in the other form. So does a change of the parties.
+- A gateway holds n/d times an upload. A threshold far above the default makes d small.
+- The simulator names the form of each job, so its scenarios do not test the default.

@@ -42,9 +42,38 @@ With 249 manifests of 10 jobs of 4,000 rows, the loop took 2.5 ms per submission
 | TLS, sockets and the emulation | about 35% | none |
 | the signature on a proposal | 6.7% | The task that verifies a relayed request now verifies it too. Only the gateway, or a party with a direct connection, does so on the loop. |
 | the scan of all pending requests for each loaded input | below 3% with 2,000 in progress, and growing with them | an index by blob |
-| the rest of a commit, with the signature of its receipt | 6% | none: a task for the signature would cost half of what it saves |
+| the rest of a commit, with the signature of its receipt | 6% | none at first: a task per signature would cost half of what it saves |
 
 A relayed proposal still has two signatures. The bank's signature on the value does not cover the relay's nonce, so with it alone a relay could obtain authentic answers to an earlier proposal.
+
+## With coded inputs
+
+On separate machines, 1,500 banks left the event loop 60% busy and the link half empty. **That figure counts only the handlers.** The sockets and TLS ran on the same thread, and a profile at 500 banks
+showed them to cost nearly as much again, so the thread was saturated. The guess that signatures dominated was wrong again.
+
+| part of that thread | share, with 400 to 500 banks | change |
+| --- | --- | --- |
+| sockets, TLS, decoding and the emulation | 30 to 48% | two threads of their own above 100 banks |
+| registers | 13% | none |
+| transfers | 8% | none |
+| waking the pools | 4% | a new header is read once instead of twice |
+| the receipt's signature | 3% | one task signs all that are waiting |
+| the search for missing shares, over all inputs of open jobs | 3% | it starts from the missing blobs |
+| the scan of all readers for each loaded blob | 2% | an index |
+| the scan of all relayed requests in every tick | 2% | one scan in 0.6 s |
+| all requests of a job were served when one awaited input arrived | below 1%, and growing with the banks | only its slot is |
+| the signature of the terms | none in these jobs | verified by the task that verifies the proposal |
+
+`quorate-bench hourly --jobs 10 --manifest --coded-inputs` with 540 banks less the same with 40, alternately on 32 saturated threads. Medians of three runs, in ms per party and further input:
+
+| | event loop's thread | I/O threads | compute pool | whole process | wait at 540 banks, s |
+| --- | --- | --- | --- | --- | --- |
+| before | 1.69 | | 2.3 | 4.2 | 21.3 (20.0 to 24.9) |
+| after | **0.88** | about 1.2 | 2.5 | 4.9 | 22.8 (21.8 to 22.8) |
+
+The shares above are each change's own gain; the changes were timed only together. The further threads cost wake-ups, so one host that all parties saturate gains nothing, and can set `io_thread_count = 1`.
+**The target of 3 ms is missed.** In the compute pool's profile, the upload's verification takes 0.75 ms, its second verification and the sum 0.6, and the other signatures 0.3.
+[Adding an input at its receipt](coded-inputs.md#what-remains) is the next step.
 
 ## Still open
 
