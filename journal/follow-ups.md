@@ -35,3 +35,8 @@ A model-labelled review of the first version found four holes, each of which now
 - The chain of a series never shrinks: one register per follow-up.
 - A deviating party that colludes with a member can spend the budget on follow-ups that then fail. It cannot exceed it.
 - The random scenarios of the simulator have no follow-ups; `tests/simulation/follow_ups.rs` has named ones.
+
+## Next
+
+- The range test of a program masks each element twice in the prime field, and over 100,000 rows at 50 Mbit/s it took over 100 s. It could run on bits, as a report's overflow check does.
+- A follow-up is due at once, so nothing is prepared. Ranking 10,000 groups again took 5.1 s, against 6.0 s for the source with its uploads (11 parties, wide-area links, one run on a busy machine).
