@@ -70,6 +70,7 @@ The restart tests of `simulation/dealt` run with and without a spool. Six others
 - **Dealing for open jobs does not yield to uploads.** After the 33 crashes, each party dealt 490 MB of further parts. Parties that pause at different times would look like slow dealers to each other.
 - **CPU.** While jobs run, a party spends 24% on the transport, 6% on forecasts that rebuild all later stages, and 3% on the signatures of stage votes.
 - **Slower machines fall behind** while 17 jobs run. There were 16 takeovers from checkpoints per job, most of them by 12 parties.
-- **17 to 33 slow parties of 100** count as overload, so no epoch replaces them before the last resort. Nobody has measured that case.
+- **17 to 33 slow parties of 100** count as overload, so suspicion alone neither adds dealers nor starts an epoch. Nobody has measured that case.
+- **A lost vote** can wait 30 s for its repetition while thousands of registers are open, and a frozen party counts as responsive for 6.4 s.
 - **A lossy link** in a cluster of over 32 parties stays on TCP.
 - **A party with a small budget** still paces a bare quorum. The jobs that do not fit together run in turns, and each turn takes the full number of rounds.

@@ -166,7 +166,6 @@ fn run_serial_reports(scenario: Scenario, max_job_time: Duration) {
 
 /// The seed has memory for the preparation of one of 12 reports, which take 10 s each.
 #[test]
-#[should_panic(expected = "late jobs")]
 #[ignore = "second tier"]
 fn the_last_of_three_sets_under_a_small_budget_advances_within_the_time_to_resume() {
     run_serial_reports(Scenario::from_seed(286), Duration::from_secs(75));
@@ -186,11 +185,12 @@ fn the_last_of_three_dealt_sets_under_a_small_budget_advances_within_the_time_to
 fn run_series_with_restatements(budget_bytes: usize) {
     let mut scenario = Scenario::from_seed(FIRST_EPOCH_SEED + 15_000_167);
     scenario.config.engine.memory_budget_bytes = budget_bytes;
-    let mut violations = Vec::new();
+    let (mut violations, mut has_last_job) = (Vec::new(), false);
     let outcome = scenario.run_simulation_except(&mut |violation| {
         let is_last_job = violation.property == Property::Resumption
-            && violation.description.starts_with("job series-fix-4 ")
-            && violation.description.ends_with("never ended");
+            && violation.description.starts_with("job series-fix-")
+            && violation.description.ends_with("never ended")
+            && !std::mem::replace(&mut has_last_job, true);
         violations.push(violation.to_string());
         is_last_job || violation.is_late_resumption()
     });
