@@ -89,16 +89,19 @@ At 9.6 MB each, 490 Mbit/s allow 6.4 per second. The earlier figure of 2.3 had d
 | | Late pieces make no member suspect. | Members admit a job at different times. A suspect opens a vacancy in every queued job. |
 
 The first version had only the small committee, and made things worse. Of 150 jobs with 22 s of lead time, the last ended after 36.7 s instead of 35.8 s, and a job took 20.6 MB in all instead of 18.9:
-uploads starved the preparations, whose committees then grew.
+uploads starved the preparations, whose committees then grew. **The rules in the table have not been timed together, nor under faults.** To compare them, make `has_long_backlog` false, and run
+`quorate-bench hourly --jobs 150 --manifest --lead-time 22s --bandwidth-mbit 550 --trace`. The log line "joined the committee of a running job" counts the committees that grew.
 
 ## Open jobs and exports
 
 `quorate-bench many-jobs --jobs 600` on an idle host: a job of 2,000 rows takes 3.9 s from its creation, 0.95 times that beside the prepared open jobs, and 1.37 times while they are being prepared.
-The export wrote 156 results per second, of which five of its six steps were the growth of the pages. They now grow fourfold after a step of under 1 s.
+The export wrote 156 results per second, of which five of its six steps were the growth of the pages. They now grow fourfold after a step of under 1 s, which was not timed.
 
 ## What remains
 
 - `advance_preparations` reviews every admitted preparation at every tick. That was 28% of the event loop with 62 of them, or about a tenth of a core.
 - Each of the four parties outside a preparation's committee fetches 4.4 MB. Behind a backlog, only one of them will compute the job.
 - A due job without a preparation starts four spare dealers, even behind a backlog.
+- With packed preparations and a small budget, one job in about ten gets a correction or a larger segment after it is due. The cause was not found. So
+  `every_open_job_is_prepared_once_and_its_files_end_with_it`, which watches one dealer in one seed, can fail after any change of the simulator's timing.
 - `hop_bytes` assumes 1 Gbit/s, and nothing measures it.

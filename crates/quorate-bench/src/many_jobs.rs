@@ -45,7 +45,7 @@ pub async fn run_many_jobs(options: &Options) -> anyhow::Result<Summary> {
     wait_for_metric(&run.testbed, "quorate_prepared_jobs_total", prepared_count).await?;
     add_figure(
         "prepared_jobs_per_second",
-        job_count as f64 / started_at.elapsed().as_secs_f64(),
+        compute_rate(job_count, started_at),
     );
     let seconds = run
         .measure_wait_seconds(job_count + 2 * SAMPLE_COUNT)
@@ -59,7 +59,7 @@ pub async fn run_many_jobs(options: &Options) -> anyhow::Result<Summary> {
         .await?;
     add_figure(
         "finished_jobs_per_second",
-        job_count as f64 / started_at.elapsed().as_secs_f64(),
+        compute_rate(job_count, started_at),
     );
     let rate = run
         .measure_export_rate(job_count + 3 * SAMPLE_COUNT)
@@ -67,6 +67,11 @@ pub async fn run_many_jobs(options: &Options) -> anyhow::Result<Summary> {
     add_figure("exported_jobs_per_second", rate);
     measurement.job_seconds = job_seconds;
     Ok(measurement.build_summary(options.scenario))
+}
+
+/// Returns the jobs per second since `started_at`.
+fn compute_rate(job_count: usize, started_at: Instant) -> f64 {
+    job_count as f64 / started_at.elapsed().as_secs_f64()
 }
 
 struct Run<'a> {
@@ -127,6 +132,6 @@ impl Run<'_> {
             result_count == job_count,
             "the export has result_count={result_count}; expected {job_count}"
         );
-        Ok(job_count as f64 / started_at.elapsed().as_secs_f64())
+        Ok(compute_rate(job_count, started_at))
     }
 }
