@@ -54,8 +54,10 @@ pub(crate) struct Workload {
 }
 
 impl Workload {
-    /// Lets the policy accept the corrections of `script`.
+    /// Lets the policy accept the `top_count`, the corrections and the follow-ups of `script`.
     pub fn extend_policy(&mut self, script: &JobScript) {
+        let top_count = Some(script.shape.top_count);
+        self.policy.max_report_top_count = self.policy.max_report_top_count.max(top_count);
         if script.allows_corrections {
             self.policy.max_removed_percent = 100;
             self.policy.restatement_window_seconds = 3600;
