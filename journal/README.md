@@ -50,6 +50,7 @@ One file per design decision: the problem, the options, their measurements and w
 
 - [Privacy review](privacy-review.md)
 - [Review of coded inputs, the spool, conversions and skip flags](review-coded-spool-conversion.md)
+- [Review of coded sums, prepared chunks and follow-ups](review-sums-chunks-follow-ups.md)
 - [Which coalition must not know which permutation](shuffle-privacy.md)
 - [Proving that explicit shares are a sharing](sharing-proof.md)
 - [Proving the declared ranges of a program's inputs](range-proofs.md)
