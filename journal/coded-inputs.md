@@ -92,12 +92,20 @@ the checks, the endorsement and the acceptance. On one saturated host, two jobs 
 | One failed check released a correct piece, and a signed piece with non-canonical elements could not be repaired under its name. | the same | a second check; such an upload is refused |
 | On links that keep failing, a sum at 16 parties was not decided in 300 s. Any party that missed a dealer started a round, and every round discarded the offers. | an old test with processes, once the default changed | Pieces outlast the rounds. That test takes 24 s. |
 | At 100 parties a hop takes up to 2 s, so the dealers' timeout of 1 s restarted rounds. | separate machines | the timeouts and repetitions of a sum scale with n |
-| A lost sharing failed its job, and two sums with equal 96 bits shared one register. | reading | A register has a position, and a sum continues at the next one. |
-| That replacement first needed a proof of the loss, which a bare quorum cannot get. | a model-labelled review | t+1 current reports suffice |
+| Two sums with equal 96 bits shared one register. | reading | A register has a position, and a sum continues at the next one. |
 | A gateway cut any upload with a coded header into pieces, which took seven times the largest upload in memory. Every receiver of a whole upload cut all n. | reading | The size must fit the job, and a receiver cuts its own. |
 
 **Seed 10000000135 once left a job unfinished, and the cause is unknown.** It passes at `8be0bfea`, the commit that records the failure, so it failed on code that was never committed.
 Its scenario also passes under 2,000 other schedules at that commit. `exhaustive_replacements_meet_a_restored_disk_in_many_schedules` repeats that search.
+
+## A lost sharing
+
+With more than t lost shares of a dealt sum, its job fails although the inputs may be intact. Commits `3749efce` to `b94c69b9` dealt such a sum again, in the next register, and **that was removed**.
+My argument, and that of a model-labelled review, was that two sharings of one value differ by a sharing of zero, so that a mixed quorum only fails a tag and retries.
+The simulator's check of the masks disagreed in seeds 11250000098 and 11000000782. In the first, rolled-back parties opened a surviving preparation's mask over the second sharing.
+
+A linear opening so discloses only that sharing of zero. But a product `f(i) * x(i)` under one mask, once for each sharing, discloses the shares `f(i)`, and nothing forbids a circuit to multiply an input.
+**Replay is harmless only if the shares are equal, and not just the values.** A fix must put the sharing's ID into the labels of all masks, or end the retry before any party reads another sharing.
 
 ## Wrong seeds
 
@@ -120,11 +128,11 @@ The same bank can withhold the report by not submitting, so none was built.
 2. **Lists of several ranges** still request each dealer's pieces, and so restart with a failing link. A sum is in memory whole, and the engine gets all rows at once.
 3. **Sum the headers without the pieces.** A party now repairs every missing piece before it supplies its mask share, although with PRSS d parties with all pieces suffice.
 4. **Converge sooner at 100 parties.** If a preferred dealer is 0.4 s late, every party selects other dealers, and all adopt the greatest selection a hop later. Staggered proposers would save the wasted combinations.
-5. Run 5,000 seeds of each kind from 10,000,000,000; 3,300 have run since the gateway's split. Three fail, as they do without coded inputs: 286 and 1000000028 with a small memory budget, and 550 in a restatement. Add a coded job to the fixtures of the release, and a fuzz target for the header.
+5. Run 5,000 seeds of each kind from 10,000,000,000; about 3,500 have run since the gateway's split, nearly all before the last changes. Four exceed the time to resume under a small memory budget, as uncoded seeds do, and 550 fails in a restatement in both forms. Add a coded job to the fixtures of the release, and a fuzz target for the header.
 
 Traps:
 
-- Parties that have read different sharings of a sum fail one check and repeat the attempt. The store serves a sharing under its own ID, so that no repair mixes two.
+- No mask's label covers the sharing of a sum. If rollbacks make its register decide twice, only the new continuity value separates the two; nobody has proven that it always does.
 - A series keeps its form. One that an earlier release created, or that has outgrown 13 parties, needs `job amend --coded-inputs`. An input of release 0.1.0 is not carried across any amendment.
 - With dealt randomness, pieces are repaired from t+1 helpers even where d is smaller, because they share a store with the other inputs.
 - A gateway holds n/d times an upload. A threshold far above the default makes d small.

@@ -75,6 +75,17 @@ The shares above are each change's own gain; the changes were timed only togethe
 **The target of 3 ms is missed.** In the compute pool's profile, the upload's verification takes 0.75 ms, its second verification and the sum 0.6, and the other signatures 0.3.
 [Adding an input at its receipt](coded-inputs.md#what-remains) is the next step.
 
+On separate machines, once each, at `7b2d0269`, which also has further work on the uploads:
+
+| 30 jobs | wait, s | before | target | % busy: event loop, cores; Mbit/s in | handlers per input, ms |
+| --- | --- | --- | --- | --- | --- |
+| 250 banks | **16.9** | 21.7 | 20 | 69, unknown; 609 | 1.3 |
+| 1,500 banks, a manifest each | **144.6** | 139 | 90 | 84 (98 at most), 29; 431 | 1.9 |
+
+**At 1,500 banks nothing was gained.** Half, 90% and all of the banks had saved after 93, 114 and 142 s. The handlers alone now saturate the loop, and their cost per input grows with the banks,
+so a scan remains that 500 banks did not show. The candidates are the ticks over all open registers and transfers, and `rank_input_blobs`; profile at 1,500 banks first.
+In the last 30 s one party's loop was at 100% and the median at 21%, because a gateway keeps the banks that have chosen it.
+
 ## Still open
 
 - Inputs that a party fetches from its peers, and derived shares, get files of their own. `Content::store_upload_blob` would put them into segments too.

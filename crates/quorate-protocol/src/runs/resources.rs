@@ -115,8 +115,14 @@ impl Resources {
     /// Returns the banks whose saved inputs to an unended `job` are proven to be gone or unusable.
     pub(crate) fn find_lost_banks(&self, job: &Job) -> BankSet {
         let invalid_inputs = self.reductions.list_invalid_inputs();
+        // A plan reads one sharing of a sum, so the inputs cannot replace that.
+        let mut sharings = (job.get_plan().into_iter())
+            .flat_map(|plan| self.reductions.iter_awaited_sharings(plan.digest));
+        let has_lost_sum = sharings.any(|header| self.inputs.is_lost(&self.content, header));
         self.find_banks(job, |bundle| {
-            self.is_input_lost(bundle) || invalid_inputs.contains(&bundle.header.digest)
+            has_lost_sum
+                || self.is_input_lost(bundle)
+                || invalid_inputs.contains(&bundle.header.digest)
         })
     }
 

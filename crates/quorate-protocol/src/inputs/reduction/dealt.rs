@@ -2,7 +2,9 @@
 //!
 //! Each choice of dealers gives other polynomials, so a register of the job decides one sharing. A party gives it a
 //! receipt once its own share is on disk. Until the job is archived, every party then needs its share, and reads
-//! and repairs it like that of a reshared input. A sharing with too few responsive holders is replaced from the inputs.
+//! and repairs it like that of a reshared input.
+//!
+//! No second sharing may replace a lost one: a product of either with the same factor, under one mask, would expose that factor.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -45,20 +47,13 @@ pub(crate) struct DealtSums {
     /// The sums whose shares this party has failed to store, and when it asks the dealers again.
     paused_sums: BTreeMap<Digest, Timestamp>,
     decided_sums: BTreeMap<Digest, DecidedSum>,
-    /// The sums whose reads must be repeated from a later sharing.
-    replaced_sums: Vec<Digest>,
     next_scan_at: Timestamp,
 }
 
 struct DecidedSum {
     job: JobId,
-    position: u32,
-    /// Its ID is the header under which the store serves the share, so a repair never mixes two sharings.
+    /// Its ID is the header under which the store serves the share.
     replacement: Replacement,
-    /// Whether too few responsive parties hold their shares now, so that the parties decide another sharing.
-    is_lost: bool,
-    /// Whether this party may have given a receipt for another sharing.
-    has_successors: bool,
     /// The blob with this party's share.
     needs: NeedSet,
 }
@@ -95,13 +90,17 @@ impl DealtSums {
             last_blobs: BTreeMap::new(),
             paused_sums: BTreeMap::new(),
             decided_sums: BTreeMap::new(),
-            replaced_sums: Vec::new(),
             next_scan_at: Timestamp::default(),
         }
     }
 
     pub(super) fn is_decided(&self, id: Digest) -> bool {
-        self.decided_sums.get(&id).is_some_and(|sum| !sum.is_lost)
+        self.decided_sums.contains_key(&id)
+    }
+
+    /// Returns the header under which the store serves the decided sharing of the sum `id`.
+    pub(super) fn find_header(&self, id: Digest) -> Option<Digest> {
+        Some(self.decided_sums.get(&id)?.replacement.id)
     }
 
     /// Starts to answer `request` with this party's share of the sum `id`, if its sharing is decided.
@@ -112,7 +111,7 @@ impl DealtSums {
         id: Digest,
         request: InputRequest,
     ) -> Option<()> {
-        let sum = self.decided_sums.get(&id).filter(|sum| !sum.is_lost)?;
+        let sum = self.decided_sums.get(&id)?;
         sources.store.get_own_shares()?.load_part(
             context,
             sources.content,
@@ -247,30 +246,22 @@ impl DealtSums {
         job: &JobId,
     ) {
         let epoch = self.keys.roster.get_epoch();
-        for (
-            position,
-            Decision {
-                id, replacement, ..
-            },
-        ) in iter_decisions(directory.get_registers(), job, epoch)
+        for Decision {
+            id, replacement, ..
+        } in iter_decisions(directory.get_registers(), job, epoch)
         {
-            if (self.decided_sums.get(&id)).is_some_and(|sum| sum.position >= position) {
-                continue;
+            if !self.is_decided(id) {
+                let (job, needs) = (job.clone(), NeedSet::default());
+                (self.decided_sums).insert(
+                    id,
+                    DecidedSum {
+                        job,
+                        replacement,
+                        needs,
+                    },
+                );
+                self.update_part(context, sources, id);
             }
-            let sum = DecidedSum {
-                job: job.clone(),
-                position,
-                replacement,
-                is_lost: false,
-                has_successors: false,
-                needs: NeedSet::default(),
-            };
-            if let Some(previous) = self.decided_sums.insert(id, sum) {
-                sources.store.restart_loss_proof(previous.replacement.id);
-                previous.release_share(context, sources);
-                self.replaced_sums.push(id);
-            }
-            self.update_part(context, sources, id);
         }
     }
 
@@ -317,7 +308,7 @@ impl DealtSums {
             .update_retention(context, sources.content, |_, (part, id), job| {
                 is_kept(job)
                     && (self.decided_sums.get(&part.header))
-                        .is_none_or(|sum| sum.has_successors || sum.replacement.id == id)
+                        .is_none_or(|sum| sum.replacement.id == id)
             });
     }
 
@@ -373,9 +364,9 @@ impl Reductions {
         dealt.paused_sums.retain(|_, time| context.now < *time);
         // A decided sum stays while its pieces arrive, which saves its repair.
         (dealt.moving_sums).retain(|&id, _| dealt.resharing.is_progressing(Item::Sum(id)));
-        for (&id, reduction) in &mut self.reductions {
+        for (&id, reduction) in &self.reductions {
             let is_deferred = reduction.is_deferred(context.now, self.is_link_reserved);
-            let exchange = &mut reduction.exchange;
+            let exchange = &reduction.exchange;
             let SumSource::Plan(job, _) = &exchange.source else {
                 continue;
             };
@@ -384,15 +375,6 @@ impl Reductions {
                 continue;
             }
             dealt.apply_decisions(context, (sources, directory), &job);
-            exchange.lost_position = dealt.decided_sums.get_mut(&id).and_then(|sum| {
-                let header = sum.replacement.id;
-                let is_proven = sources.store.is_lost(sources.content, header);
-                // The few parties that hold their shares have no evidence of their own.
-                sum.is_lost = is_proven
-                    || exchange.count_loss_reports(sum.position) > dealt.keys.parameters.threshold;
-                sum.has_successors |= sum.is_lost;
-                (is_proven || sources.store.is_unavailable(header)).then_some(sum.position)
-            });
             if dealt.is_decided(id) || !exchange.has_waiting_job() {
                 continue;
             }
@@ -401,12 +383,7 @@ impl Reductions {
                 .iter_held_replacements(sources.content, to_part(id))
             {
                 let (key, value) = (
-                    find_open_register(
-                        directory.get_registers(),
-                        &job,
-                        id,
-                        dealt.decided_sums.get(&id).map(|sum| sum.position),
-                    ),
+                    find_open_register(directory.get_registers(), &job, id),
                     encode_value(&Decision {
                         epoch: dealt.keys.roster.get_epoch(),
                         id,
@@ -424,10 +401,6 @@ impl Reductions {
             if !dealt.paused_sums.contains_key(&id) {
                 dealt.moving_sums.insert(id, (job, exchange.urgency));
             }
-        }
-        for id in dealt.replaced_sums.drain(..) {
-            let sums = self.waiters.values_mut().flat_map(|waiter| &mut waiter.ids);
-            (sums.filter(|sum| **sum == (id, Some(false)))).for_each(|sum| sum.1 = None);
         }
         (dealt.last_blobs).retain(|id, _| dealt.moving_sums.contains_key(id));
         (dealt.resharing).set_items(

@@ -61,7 +61,6 @@ struct PeerRequest {
     /// Each with whether it has been sent.
     fragments: BTreeMap<FragmentId, bool>,
     is_awaited: bool,
-    lost_position: Option<u32>,
     expires_at: Timestamp,
 }
 
@@ -73,8 +72,6 @@ pub(super) struct Exchange {
     pub needs_share: bool,
     /// Whether a job of this party waits for the sum.
     pub is_awaited: bool,
-    /// See [`Request::lost_position`].
-    pub lost_position: Option<u32>,
     /// By party, the inputs whose seeds for it are wrong.
     pub invalid_headers: BTreeMap<PartyId, BTreeSet<Digest>>,
     id: Digest,
@@ -122,7 +119,6 @@ impl Exchange {
             own_sum: None,
             needs_share: false,
             is_awaited: false,
-            lost_position: None,
             invalid_headers: BTreeMap::new(),
             id,
             party,
@@ -158,13 +154,6 @@ impl Exchange {
     /// Returns whether a job of any party waits for the sum.
     pub(super) fn has_waiting_job(&self) -> bool {
         self.is_awaited || self.requests.values().any(|request| request.is_awaited)
-    }
-
-    /// Returns how many parties cannot repair their shares of the sharing at `position`.
-    pub(super) fn count_loss_reports(&self, position: u32) -> usize {
-        (self.requests.values())
-            .filter(|request| request.lost_position == Some(position))
-            .count()
     }
 
     /// Returns this party's share of each range, once it has them all.
@@ -264,7 +253,6 @@ impl Exchange {
                 PeerRequest {
                     fragments,
                     is_awaited,
-                    lost_position: request.lost_position,
                     expires_at,
                 },
             );
@@ -346,7 +334,6 @@ impl Exchange {
             self.requests.entry(peer).or_insert_with(|| PeerRequest {
                 fragments: BTreeMap::from([((step, 0), false)]),
                 is_awaited: false,
-                lost_position: None,
                 expires_at: context.now + ANNOUNCEMENT_LIFETIME,
             });
         }
@@ -438,7 +425,6 @@ impl Exchange {
             fragments,
             piece_senders: self.piece_senders,
             is_awaited: self.is_awaited,
-            lost_position: self.lost_position,
             is_refresh: false,
         }
     }

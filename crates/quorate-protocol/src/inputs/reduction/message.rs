@@ -52,8 +52,6 @@ pub struct Request {
     pub(super) piece_senders: PartySet,
     /// Whether a job of the sender waits for the sum.
     pub(super) is_awaited: bool,
-    /// The position of the register whose sharing of the sum the sender lacks, and cannot repair.
-    pub(super) lost_position: Option<u32>,
     /// Whether it only repeats the previous request.
     pub(super) is_refresh: bool,
 }

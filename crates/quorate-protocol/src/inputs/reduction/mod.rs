@@ -159,6 +159,14 @@ impl Reductions {
             .collect()
     }
 
+    /// Yields the headers of the dealt sharings that `plan` waits for.
+    pub(crate) fn iter_awaited_sharings(&self, plan: PlanDigest) -> impl Iterator<Item = Digest> {
+        let waiters = (self.waiters.values())
+            .filter(move |waiter| waiter.request.consumer == Consumer::Engine(plan));
+        (waiters.flat_map(|waiter| &waiter.ids))
+            .filter_map(|&(id, _)| self.dealt.as_ref()?.find_header(id))
+    }
+
     fn insert_reduction(
         &mut self,
         now: Timestamp,
@@ -428,9 +436,6 @@ impl Reductions {
         };
         for (&number, waiter) in &mut self.waiters {
             for (index, (id, is_read)) in waiter.ids.iter_mut().enumerate() {
-                if *is_read == Some(false) && !dealt.is_decided(*id) {
-                    *is_read = None;
-                }
                 if is_read.is_some() {
                     continue;
                 }
@@ -456,11 +461,8 @@ impl Reductions {
             return;
         };
         let exchange = &mut reduction.exchange;
-        let is_unreadable = |waiter: &Waiter| {
-            exchange.lost_position.is_some() && waiter.ids.contains(&(id, Some(false)))
-        };
-        exchange.is_awaited = (self.waiters.values())
-            .any(|waiter| waiter.ids.contains(&(id, None)) || is_unreadable(waiter));
+        exchange.is_awaited =
+            (self.waiters.values()).any(|waiter| waiter.ids.contains(&(id, None)));
         exchange.needs_share = context.now < reduction.needed_until
             || match &self.dealt {
                 Some(dealt) => exchange.has_waiting_job() && !dealt.is_decided(id),

@@ -1,7 +1,7 @@
 //! The registers of a job that decide the dealt sharings of its sums.
 //!
 //! A register's name has only 64 bits of the sum's ID, and a position. A sum continues at the next position if a
-//! register has decided another sum, or a sharing that is lost. Its last decided sharing is the valid one.
+//! register has decided another sum.
 
 use quorate_agreement::register::{RegisterKey, Registers};
 use quorate_api::job_id::JobId;
@@ -29,12 +29,12 @@ fn build_register(id: Digest, position: u32) -> JobRegister {
     }
 }
 
-/// Yields the sharings that `epoch` has decided for `job` with their positions, which ascend for each sum.
+/// Yields the sharings that `epoch` has decided for `job`.
 pub(super) fn iter_decisions<'a>(
     registers: &'a Registers,
     job: &'a JobId,
     epoch: Digest,
-) -> impl Iterator<Item = (u32, Decision)> + 'a {
+) -> impl Iterator<Item = Decision> + 'a {
     let kind = build_register(Digest::default(), 0).to_index().kind;
     let values = Vec::from_iter(
         registers
@@ -46,18 +46,13 @@ pub(super) fn iter_decisions<'a>(
             (postcard::from_bytes(&value).ok()?, index.fields[2]);
         ((decision.epoch, index) == (epoch, build_register(decision.id, position).to_index())
             && SumSource::Plan(job.clone(), 0).to_exchange_id(decision.id) == decision.id)
-            .then_some((position, decision))
+            .then_some(decision)
     })
 }
 
-/// Returns the first undecided register of the sum `id`, after the one at `lost_position`.
-pub(super) fn find_open_register(
-    registers: &Registers,
-    job: &JobId,
-    id: Digest,
-    lost_position: Option<u32>,
-) -> RegisterKey {
-    let mut position = lost_position.map_or(0, |position| position.saturating_add(1));
+/// Returns the first undecided register of the sum `id`.
+pub(super) fn find_open_register(registers: &Registers, job: &JobId, id: Digest) -> RegisterKey {
+    let mut position = 0;
     loop {
         let key = job.to_register_key(build_register(id, position));
         if registers.get_decision(&key).is_none() || position == u32::MAX {
@@ -92,7 +87,7 @@ mod tests {
         for id in ids {
             let replacement = encode_value(&(id, Field::Prime, 1_usize, 1_usize));
             let replacement = postcard::from_bytes(&replacement).unwrap();
-            let key = find_open_register(directory.get_registers(), &job, id, None);
+            let key = find_open_register(directory.get_registers(), &job, id);
             values.push((
                 key,
                 encode_value(&Decision {
@@ -104,7 +99,7 @@ mod tests {
             decide_with_peers(directory, &values);
         }
         let decisions = iter_decisions(directory.get_registers(), &job, epoch);
-        let decisions = decisions.map(|(position, decision)| (position, decision.id));
-        assert_eq!(Vec::from_iter(decisions), [(0, ids[0]), (1, ids[1])]);
+        let decisions = decisions.map(|decision| decision.id);
+        assert_eq!(Vec::from_iter(decisions), ids);
     }
 }
