@@ -119,6 +119,7 @@ One file per design decision: the problem, the options, their measurements and w
 - [Allocator settings](allocator.md)
 - [One job order and one memory budget](memory-budget.md)
 - [Time and memory of 100 parties on one machine](hundred-parties.md)
+- [Thirty jobs at a hundred parties](many-jobs-at-a-hundred.md)
 - [The hourly load at 100 parties](overload.md)
 - [The connections of a submitting client](client-connections.md)
 - [The burst on separate machines](separate-machines.md)
