@@ -22,7 +22,7 @@ The first four have one cause: a follow-up is the first job whose definition no 
 
 | question | answer | evidence |
 | --- | --- | --- |
-| Can one plan read two sharings of a sum? | Yes, if a party's engine has its share before the sharing is replaced. The round's tag then fails, because it covers the operands, and the retry reads the new sharing. It cost 0.9 s, and no party counted as faulty. | `a_quorum_whose_parties_have_read_two_sharings_of_a_sum_gives_the_right_result`. The earlier test restarted all parties, and so never mixed them. |
+| Can one plan read two sharings of a sum? | Yes, if a party's engine has its share before the sharing is replaced. The round's tag then fails, because it covers the operands, and the retry reads the new sharing. It cost 0.9 s, and no party counted as faulty. | `a_quorum_whose_parties_have_read_two_sharings_of_a_sum_gives_the_right_result`. The earlier test restarted all parties, and so never mixed them. The simulator later found one mask over both, so [the replacement was removed](coded-inputs.md#a-lost-sharing). |
 | Do the pieces of all n dealers tell t parties more than those of 2t+1? | No. Each dealing has its own coefficients, which cover the sum, the sharing and the chunk's bytes. | argued |
 | Do retained pieces mix two dealings after a dealer's restart? | No. A selection's ID covers each dealing, and a piece of another one is dropped. | argued |
 | Can t parties subtract two sums that differ in one bank? | No. With PRSS the mask's keys derive from the sorted headers, and otherwise only the public vector is sent. An unasked fragment is the one that a request would get. | argued |
