@@ -19,11 +19,9 @@ const STALL_TIMEOUT: Duration = Duration::from_secs(30);
 const PROGRESS_TIMEOUT: Duration = Duration::from_secs(60);
 /// It also fails if none has finished this long after the first one began or failed. A job also fails if no input can be saved.
 const FIRST_RESULT_TIMEOUT: Duration = Duration::from_mins(15);
-/// A party that starts no further job votes after this long, even if jobs still run. A job that only some parties
-/// have started cannot end, and the restart takes most of the remaining pause.
-const DRAIN_TIMEOUT: Duration = Duration::from_secs(3);
-/// It starts jobs again after this long without a certificate.
-const PAUSE_TIMEOUT: Duration = Duration::from_secs(8);
+/// A party votes once it has no running job, or after this long. Delaying new jobs meanwhile would cost them more
+/// than their interruption does (`journal/rolling-upgrades.md`).
+const GAP_TIMEOUT: Duration = Duration::from_secs(30);
 /// A party withdraws its vote once it has lacked data for this long. It lacks each new input for a moment.
 const INCOMPLETE_TIMEOUT: Duration = Duration::from_secs(3);
 /// A due activation waits this long for current reports, since a bank may have gone back.
@@ -79,10 +77,10 @@ struct PendingResult {
 /// The time since enough parties have had the installed release.
 struct DueActivation {
     started_at: Timestamp,
-    /// Since when the party has started no job.
-    drain_started_at: Option<Timestamp>,
+    /// Since when the party waits for a gap between its jobs.
+    prepared_at: Option<Timestamp>,
     /// Stays set, so that all parties' votes exist at once.
-    is_drained: bool,
+    has_seen_gap: bool,
     /// When the party last lacked no data.
     complete_at: Timestamp,
 }
@@ -183,15 +181,6 @@ impl Coordinator {
     /// Returns whether enough parties have installed this party's release.
     pub fn is_activation_due(&self) -> bool {
         self.due_activation.is_some()
-    }
-
-    /// Returns whether the party must start no job, which a switch would interrupt.
-    pub fn is_draining(&self, now: Timestamp) -> bool {
-        (self
-            .due_activation
-            .as_ref()
-            .and_then(|due| due.drain_started_at))
-        .is_some_and(|time| now - time < PAUSE_TIMEOUT)
     }
 
     /// Follows the roster that is in effect. `signer` is this process's party in it.
@@ -530,8 +519,8 @@ impl Coordinator {
             self.is_round_due = true;
             DueActivation {
                 started_at: now,
-                drain_started_at: None,
-                is_drained: false,
+                prepared_at: None,
+                has_seen_gap: false,
                 complete_at: now,
             }
         });
@@ -539,13 +528,13 @@ impl Coordinator {
             && self.checked_at.is_none_or(|time| time >= due.started_at)
             && condition.is_ready
             && condition.is_complete;
-        let drain_started_at = due.drain_started_at.or(is_prepared.then_some(now))?;
-        due.drain_started_at = Some(drain_started_at);
-        due.is_drained |= !condition.has_running_job || now - drain_started_at >= DRAIN_TIMEOUT;
+        let prepared_at = due.prepared_at.or(is_prepared.then_some(now))?;
+        due.prepared_at = Some(prepared_at);
+        due.has_seen_gap |= !condition.has_running_job || now - prepared_at >= GAP_TIMEOUT;
         if condition.is_complete {
             due.complete_at = now;
         }
-        (due.is_drained && now - due.complete_at < INCOMPLETE_TIMEOUT)
+        (due.has_seen_gap && now - due.complete_at < INCOMPLETE_TIMEOUT)
             .then(|| self.report.installed_release.clone())
     }
 }

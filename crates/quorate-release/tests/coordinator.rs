@@ -136,10 +136,9 @@ impl Cluster {
             .collect()
     }
 
-    fn count_draining_parties(&self) -> usize {
-        self.parties
-            .iter()
-            .filter(|party| party.is_draining(self.now))
+    fn count_votes(&self) -> usize {
+        (self.parties.iter())
+            .filter(|party| party.get_report().proposal.is_some())
             .count()
     }
 
@@ -221,7 +220,7 @@ fn a_release_that_finishes_no_job_is_not_final_and_banks_can_go_back() {
     let mut cluster = Cluster::new();
     cluster.condition.has_running_job = true;
     cluster.install_releases(0..4, &[FIRST, NEXT]);
-    cluster.run_for_seconds(10);
+    cluster.run_for_seconds(37);
     cluster.install_releases(0..4, &[FIRST, NEXT, Release::new(3, 0, 0)]);
     for _ in 0..10 {
         cluster.condition.opened_bytes += 1;
@@ -275,44 +274,44 @@ fn a_vote_outlasts_another_members_request_and_ends_with_missing_data() {
 }
 
 #[test]
-fn an_incomplete_party_neither_drains_nor_votes_and_running_jobs_delay_a_vote_by_seconds() {
-    let mut cluster = Cluster::new();
-    (
-        cluster.condition.is_complete,
-        cluster.condition.has_running_job,
-    ) = (false, true);
-    cluster.install_releases(0..4, &[FIRST, NEXT]);
-    cluster.run_for_seconds(60);
-    assert_eq!(cluster.count_draining_parties(), 0);
-    cluster.condition.is_complete = true;
-    cluster.run_for_seconds(2);
-    assert_eq!(cluster.count_draining_parties(), 4);
-    assert_eq!(cluster.list_running_releases(), [FIRST; 4]);
-    cluster.run_for_seconds(3);
-    assert_eq!(cluster.list_running_releases(), [NEXT; 4]);
+fn an_incomplete_party_does_not_vote_and_a_running_job_delays_a_vote_until_its_end_or_a_timeout() {
+    for (job_seconds, is_interrupted) in [(20, false), (28, true)] {
+        let mut cluster = Cluster::new();
+        cluster.condition.is_complete = false;
+        cluster.install_releases(0..4, &[FIRST, NEXT]);
+        cluster.run_for_seconds(60);
+        assert_eq!(cluster.count_votes(), 0);
+        (
+            cluster.condition.is_complete,
+            cluster.condition.has_running_job,
+        ) = (true, true);
+        cluster.run_for_seconds(job_seconds);
+        assert_eq!(cluster.count_votes(), 0);
+        assert_eq!(cluster.list_running_releases(), [FIRST; 4]);
+        cluster.condition.has_running_job = is_interrupted;
+        cluster.run_for_seconds(if is_interrupted { 4 } else { 1 });
+        assert_eq!(cluster.list_running_releases(), [NEXT; 4]);
+    }
 }
 
 #[test]
-fn a_request_needs_its_slack_and_without_a_certificate_pauses_jobs_once() {
+fn a_request_needs_its_slack_and_a_certificate() {
     let mut cluster = Cluster::new();
     cluster.install_releases(0..3, &[FIRST, NEXT]);
-    let mut count_draining_seconds = |min_slack| {
-        let is_draining = |_: &u32| {
-            let request = ActivationRequest {
-                release: NEXT,
-                trial_number: 1,
-                min_slack,
-            };
+    for (min_slack, expected_count) in [(1, 0), (0, 1)] {
+        for _ in 0..60 {
             for member in [MemberId(0), MemberId(1)] {
-                cluster.parties[0].handle_activation(cluster.now, member, request.clone());
+                let request = ActivationRequest {
+                    release: NEXT,
+                    trial_number: 1,
+                    min_slack,
+                };
+                cluster.parties[0].handle_activation(cluster.now, member, request);
             }
             cluster.run_for_seconds(1);
-            cluster.count_draining_parties() > 0
-        };
-        (0..60).filter(is_draining).count()
-    };
-    assert_eq!(count_draining_seconds(1), 0);
-    assert_eq!(count_draining_seconds(0), 8);
+        }
+        assert_eq!(cluster.count_votes(), expected_count);
+    }
     assert_eq!(cluster.list_running_releases(), [FIRST; 4]);
 }
 
@@ -377,7 +376,7 @@ fn only_more_than_t_members_can_give_up_the_slack() {
     for _ in 0..20 {
         cluster.request_activation(0, 1);
         cluster.run_for_seconds(1);
-        assert_eq!(cluster.count_draining_parties(), 0);
+        assert_eq!(cluster.count_votes(), 0);
     }
     assert_eq!(cluster.parties[1].get_report().missing_request_count, 1);
     cluster.run_for_seconds(3600);

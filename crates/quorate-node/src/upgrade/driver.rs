@@ -220,7 +220,7 @@ impl UpgradeDriver {
         self.perform_actions(now);
     }
 
-    /// Observes the parties of `host`, and tells them whether to start jobs.
+    /// Observes the parties of `host`, and tells them the releases.
     pub(crate) fn handle_tick(&mut self, now: Timestamp, host: &mut Host) {
         let chain = host.get_chain();
         let is_changing =
@@ -253,7 +253,6 @@ impl UpgradeDriver {
         self.coordinator.handle_tick(now, condition);
         let report = self.get_report();
         for party in host.iter_parties_mut() {
-            party.set_draining(self.coordinator.is_draining(now));
             party.set_releases(
                 report.running_release.to_string(),
                 report.installed_release.to_string(),

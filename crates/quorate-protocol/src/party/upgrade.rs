@@ -15,13 +15,6 @@ impl Party {
         });
     }
 
-    /// While `is_draining`, the party finishes its running jobs and starts no other.
-    pub fn set_draining(&mut self, is_draining: bool) {
-        let components = &mut self.components;
-        let delayed_jobs = components.runs.set_draining(is_draining);
-        components.resources.directory.mark_changed(delayed_jobs);
-    }
-
     /// Returns whether the party can write, and lacks nothing but the results of unfinished jobs.
     pub fn check_stored_data(&mut self, now: Timestamp) -> bool {
         let mut has_data = false;

@@ -66,13 +66,6 @@ impl Runs {
         if job.is_collecting() || has_ended || self.get_started_decision(id).is_some() {
             return None;
         }
-        if let Some(delayed_jobs) = &mut self.delayed_jobs
-            && !job.has_ended()
-            && !self.started_plans.contains_key(id)
-        {
-            delayed_jobs.insert(id.clone());
-            return None;
-        }
         let plan = (job.get_plan().cloned()).or_else(|| {
             let plan = resources
                 .directory

@@ -59,8 +59,6 @@ pub(crate) struct Runs {
     /// The jobs that have not ended and that `backlog` does not defer.
     active_jobs: BTreeSet<JobId>,
     backlog: Backlog,
-    /// Present while no job may start, with the jobs that would have started.
-    delayed_jobs: Option<BTreeSet<JobId>>,
     preparation_queue: PreparationQueue,
     randomness: Randomness,
     repair_order: RepairOrder,
@@ -95,7 +93,6 @@ impl Runs {
             jobs_by_plan: BTreeMap::new(),
             active_jobs: BTreeSet::new(),
             backlog: Backlog::new(parameters.party_count),
-            delayed_jobs: None,
             randomness,
             repair_order: RepairOrder::default(),
             preparation_queue: PreparationQueue::default(),
@@ -113,15 +110,6 @@ impl Runs {
             missing_old_party_count: 0,
             other_epoch_bytes: 0,
         }
-    }
-
-    /// Lets no job start while `is_draining`. At its end, returns the jobs that have been delayed.
-    pub(crate) fn set_draining(&mut self, is_draining: bool) -> BTreeSet<JobId> {
-        if is_draining {
-            self.delayed_jobs.get_or_insert_default();
-            return BTreeSet::new();
-        }
-        self.delayed_jobs.take().unwrap_or_default()
     }
 
     /// Queues the unsettled archived results, and the check of all that a restored disk has.

@@ -9,7 +9,6 @@ mod blob_retention;
 mod cluster;
 mod completeness;
 mod creation;
-mod draining;
 mod earlier_archive_entries;
 mod faulty_party;
 mod follow_ups;
