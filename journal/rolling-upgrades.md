@@ -46,7 +46,7 @@ A party first voted only if it had itself heard that all others had the release.
 
 Wrong guesses: three parties with a quorum of two looked sufficient, since the rule needs no intersection. But two releases cannot split three parties, and the model missed the absent failure vote. Keeping every vote of every epoch, without symmetry, did not end within a minute.
 
-The model omits the timers, the drain, and the uncertified first decision. `tests/coordinator.rs` covers those under a fake clock.
+The model omits the timers and the uncertified first decision. `tests/coordinator.rs` covers those under a fake clock.
 
 ## Which executable runs
 
@@ -79,10 +79,26 @@ The pause is the longest job beyond the longest one before the first installatio
 | 4 | 3 of 300 | 1 | 3 s | 2.4 | 5.5 |
 | 11 | 30 of 500 | 4 | 3 s | 8.8 | 9.7 |
 
-At the bare quorum, no job ended during the drain, and the parties voted at its timeout. They begin it up to a second apart, so probably some had started a job that the others delayed. The timeout is now 3 s, since an interrupted job restarts together with the delayed ones.
+At the bare quorum, no job ended during the drain, and the parties voted at its timeout. They begin it up to a second apart, so probably some had started a job that the others delayed. The timeout then became 3 s, since an interrupted job restarts together with the delayed ones.
 
 The first runs, with 40,000 rows at 11 parties and 4,000 at 16, missed an occurrence. The machine needed over 25 s for one even before the switch, and the scenario submitted only after the previous results. It now submits by the clock.
-**The full size has not been measured on an idle machine.**
+
+### The drain is gone
+
+A party used to start no job for up to 3 s before its vote. Parties began that up to a second apart, so some job had always started at only some of them, and the drain ran into its timeout.
+It thus cost each due job about 5 s, to save a running one at most 3 s, and it spared no longer job. Now no job is delayed: a party votes at its first moment without a running job, or after 30 s.
+
+These are single runs of release builds on 32 otherwise idle cores, with 30 series of 40,000 rows, and a second release with later message, compiler and storage versions.
+
+| parties | killed | jobs | with the drain | waiting for a gap |
+| --- | --- | --- | --- | --- |
+| 11 | 0 | due within 8 s of each 25 | pause 7.5 s, switch 10.3 s | not measured |
+| 11 | 4 | the same | **pause 12.5 s**, switch 12.5 s | not measured |
+| 11 | 4 | spread over the period, so there is no gap | **failed its check**, switch 18.5 s | passed, so the pause was at most 10 s; switch 43.9 s |
+| 16 | 0 | due within a third of each period | an error after 213 s, with a period of 25 s | no end within 280 s, with a period of 40 s |
+
+The two runs of the third row shared the machine, and their pauses were not recorded. They used a modified scenario that staggers the series' start times, which should become an option: the present one leaves a gap, so the switch now meets no job in it.
+**The full size at 16 parties has not passed.** Both runs kept about 20 cores busy on average, so the machine is the likely limit, but no log was kept.
 
 With the real second build, 0.6.0 still passed `party check` on the data during the trial, and refused it after the first start of the final release.
 
@@ -108,7 +124,7 @@ A model that wrote none of the upgrade deployed 11 parties on loopback by the ma
 2. **The first release that changes a stored format** must consult `get_written_version`. Today only the header of the log and of the state file follows it. Blob, result, chain and spool files have their own versions.
 3. **The unit has not run under systemd**, nor the image in a container. The simulator and `chaos` have no releases.
 4. **`party check` reads only the headers** of the log and the state file. It should decode the records as a start does.
-5. **A job longer than 3 s is interrupted**, and so is one that only some parties started before their drain. A draining party should start a job that its peers run. Waiting for a natural gap first would spare it, but parties see gaps at different times, and the early ones then pause jobs twice. It needs a signed start of the drain.
+5. **A job that runs for 30 s is interrupted**, and so is one that starts in the second between the votes and the switch.
 6. `upgrade status` is not in the HTTP API or in Python, which have the releases only in the cluster's status.
 7. A SIGTERM in the milliseconds between the end of the event loop and `exec` is lost, and `party.pid` is unlocked during the launch.
 8. A certificate of any epoch counts, so that a party that has missed changes can follow. Signing the current decision again in each epoch would let parties refuse those of retired keys.
@@ -126,3 +142,9 @@ Two model-labelled reviews found these, and each has a test.
 | One member could activate with a slack of 0, and repeat a failed trial without end. | Those need t+1 members. A party remembers a request for a day, and acts only while a command runs. One member still suffices if the parties without the release are gone anyway. | t+1 members for every activation, which the common case of one late bank does not warrant. A minimum in each `party.toml`, which four parties could never meet with one absent. |
 | A party that joined during a trial with only that release wrote its format, and lost its store if the trial failed. So did one that had lost all its files. | Without a record, a party writes the format that it has, or else format 5. Only a bootstrap starts with the release's own. | Asking the peers first, which delays every start. Forbidding changes during a trial, which can last until the next job. |
 | A release that passed `party check` and then refused the configuration exited with status 2. The unit does not restart after that, so the third start never came. | A release on trial exits 1. | |
+
+## Stored formats since 0.5.0
+
+A comparison of every serialized type, version constant and signing context with 0.5.0 found no changed format without a new version.
+Logs, segments and the new records fall under storage format 5, archive entries have version 5, and final snapshots version 7. The claims of randomness gained a field, and have one register per compiler version.
+Specifications, plans, input terms and program operations gained only trailing variants. The spool, the release record and the client's cache of programs are new.
