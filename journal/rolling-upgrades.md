@@ -97,7 +97,7 @@ These are single runs of release builds on 32 otherwise idle cores, with 30 seri
 | 11 | 4 | spread over the period, so there is no gap | **failed its check**, switch 18.5 s | passed, so the pause was at most 10 s; switch 43.9 s |
 | 16 | 0 | due within a third of each period | an error after 213 s, with a period of 25 s | no end within 280 s, with a period of 40 s |
 
-The two runs of the third row shared the machine, and their pauses were not recorded. They used a modified scenario that staggers the series' start times, which should become an option: the present one leaves a gap, so the switch now meets no job in it.
+The two runs of the third row shared the machine, and their pauses were not recorded. They used `--staggered`, as CI does, because the switch now falls into the default schedule's gap and meets no job there.
 **The full size at 16 parties has not passed.** Both runs kept about 20 cores busy on average, so the machine is the likely limit, but no log was kept.
 
 With the real second build, 0.6.0 still passed `party check` on the data during the trial, and refused it after the first start of the final release.

@@ -28,6 +28,12 @@ pub struct Options {
     /// Parties that `rolling-upgrade` kills when the last bank has installed the release
     #[arg(long, value_name = "N", default_value_t = 0)]
     pub failed_parties: usize,
+    /// The period of the series of `rolling-upgrade`
+    #[arg(long, value_name = "DURATION", default_value = "25s", value_parser = humantime::parse_duration)]
+    pub series_period: Duration,
+    /// Opens those series at equal intervals, so that jobs run at all times
+    #[arg(long)]
+    pub staggered: bool,
     /// Time from the jobs' creation to the first submission
     #[arg(long, value_name = "DURATION", default_value = "20s", value_parser = humantime::parse_duration)]
     pub lead_time: Duration,

@@ -25,7 +25,7 @@ use crate::workload::ReportWorkload;
 const MAX_PAUSE: Duration = Duration::from_secs(10);
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
 
-/// The submissions are spread, so that the switch meets them and running jobs. `switch` is the time from the last
+/// The submissions are spread, so that the switch has to wait for a gap, or with `--staggered` meets running jobs. `switch` is the time from the last
 /// bank's restart until all running parties are ready with the release. `pause_seconds` is the longest time of any
 /// job beyond the longest one before the first installation.
 pub async fn run_rolling_upgrade(options: &Options) -> anyhow::Result<Summary> {
@@ -46,14 +46,22 @@ async fn measure_upgrade(options: &Options, testbed: &Testbed) -> anyhow::Result
         options.counterparties,
         options.seed,
     );
+    let (opening_spread, submission_spread) = match options.staggered {
+        true => (options.series_period, Duration::ZERO),
+        false => (
+            Duration::ZERO,
+            SUBMISSION_SPREAD.mul_f64(options.series_period.div_duration_f64(PERIOD)),
+        ),
+    };
     let series = create_series(
         testbed,
         workload,
         options.jobs.unwrap_or(DEFAULT_SERIES_COUNT),
+        (options.series_period, opening_spread),
     )
     .await?;
     let run_job = async |index: usize, occurrence| {
-        let delay = SUBMISSION_SPREAD * index as u32 / series.len() as u32;
+        let delay = submission_spread * index as u32 / series.len() as u32;
         let job = wait_for_opening(testbed, &series[index], occurrence, delay).await?;
         run_occurrence(testbed, workload, &job, (bank_count, None), &banks).await
     };
@@ -66,8 +74,6 @@ async fn measure_upgrade(options: &Options, testbed: &Testbed) -> anyhow::Result
             .for_each(|outcome| measurement.merge_round(outcome));
         anyhow::Ok(measurement)
     };
-    let mut measurement = run_jobs(1).await?;
-    let reference_seconds = find_maximum(&measurement.job_seconds);
 
     let has_switched = Cell::new(false);
     let run_series = async {
@@ -94,15 +100,17 @@ async fn measure_upgrade(options: &Options, testbed: &Testbed) -> anyhow::Result
         anyhow::Ok(measurement)
     };
     let upgrade = async {
+        let measurement = run_jobs(1).await?;
         let first_job = series[0]
             .with_occurrence(1)
             .context("the job is no series")?;
         let switch_time =
             upgrade_parties(options, testbed, first_job.instance.get_opening_time()).await?;
         has_switched.set(true);
-        Ok(switch_time)
+        Ok((measurement, switch_time))
     };
-    let (later_jobs, switch_time) = tokio::try_join!(run_series, upgrade)?;
+    let (later_jobs, (mut measurement, switch_time)) = tokio::try_join!(run_series, upgrade)?;
+    let reference_seconds = find_maximum(&measurement.job_seconds);
     measurement.merge_round(later_jobs);
     measurement.add_duration("switch", switch_time);
     let pause_seconds = find_maximum(&measurement.job_seconds) - reference_seconds;
@@ -146,7 +154,7 @@ async fn upgrade_parties(
         upgrade_party(party).await?;
     }
     while opening_time < testbed.desk.get_wall_time() {
-        opening_time = opening_time + PERIOD;
+        opening_time = opening_time + options.series_period;
     }
     tokio::time::sleep(opening_time - testbed.desk.get_wall_time()).await;
     let started_at = Instant::now();

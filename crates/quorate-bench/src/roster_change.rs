@@ -46,6 +46,7 @@ pub async fn run_roster_change(options: &Options) -> anyhow::Result<Summary> {
         testbed,
         workload,
         options.jobs.unwrap_or(DEFAULT_SERIES_COUNT),
+        (PERIOD, Duration::ZERO),
     )
     .await?;
 
@@ -195,17 +196,20 @@ pub async fn wait_for_opening(
     Ok(job)
 }
 
+/// Creates `count` series with this `period`, whose openings are spread over `opening_spread`.
 pub async fn create_series(
     testbed: &Testbed,
     workload: &dyn Workload,
     count: u16,
+    (period, opening_spread): (Duration, Duration),
 ) -> anyhow::Result<Vec<Job>> {
-    let series =
-        Series::new(PERIOD, 10 * PERIOD).with_start_time(testbed.desk.get_wall_time() + PERIOD);
+    let start_time = testbed.desk.get_wall_time() + period;
     let create_job = async |index| {
+        let offset =
+            Duration::from_secs(opening_spread.as_secs() * u64::from(index) / u64::from(count));
         let parameters = JobParameters {
-            series: Some(series),
-            deadline: DEADLINE,
+            series: Some(Series::new(period, 10 * period).with_start_time(start_time + offset)),
+            deadline: DEADLINE.mul_f64(period.div_duration_f64(PERIOD)),
             ..workload.build_parameters(format!("series-{index}").parse()?)?
         };
         anyhow::Ok(
