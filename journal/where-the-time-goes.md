@@ -180,3 +180,8 @@ The profile showed [what collapses](many-jobs-at-a-hundred.md). With those cause
 
 One host cannot time 5,000,000 rows, because its parties share the cores that a job now uses. And only these machines showed the slow party's collapse. So on the 12 machines:
 what do five schedules take with the lasting limit, and what does the long list take with and without lead time?
+
+## Question for separate machines: many banks by default
+
+Coded inputs are now the default, receipts are signed off the event loop, and the connections have their own threads. What do 250 and 1,500 banks take without any option? That needs 24 hosts for the banks beside the 12,
+on which the slow bank's shorter queue is timed first.
