@@ -185,3 +185,7 @@ what do five schedules take with the lasting limit, and what does the long list 
 
 Coded inputs are now the default, receipts are signed off the event loop, and the connections have their own threads. What do 250 and 1,500 banks take without any option? That needs 24 hosts for the banks beside the 12,
 on which the slow bank's shorter queue is timed first.
+
+## Question for separate machines: a hundred parties with bounded repetitions
+
+One starved host held up the last run, and repeated votes collapsed the bare quorum. Both causes have changed, and neither change has run at this size. Do both runs end now? That needs the 101 machines a third time.
