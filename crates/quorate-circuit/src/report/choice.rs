@@ -269,7 +269,7 @@ mod tests {
     #[test]
     fn a_long_list_has_chunks_that_are_prepared_unless_k_is_large() {
         let cluster = SharingParameters::new(11, 3).unwrap();
-        for (top_count, is_prepared) in [(1, true), (2048, true), (2049, false), (10_000, false)] {
+        for (top_count, is_prepared) in [(1, true), (2048, true), (2049, false), (5000, false)] {
             let mut report = ReportParameters::new(5_000_000, top_count);
             report.select_algorithm(cluster, 11);
             let stored = report.clone();

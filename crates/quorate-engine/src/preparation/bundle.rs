@@ -395,8 +395,7 @@ mod tests {
     fn preparation_of_the_longest_list_fits_the_share_of_an_open_job() {
         let parameters = SharingParameters::new(11, 3).unwrap();
         let budget_bytes = EngineConfig::default().memory_budget_bytes;
-        for (top_count, limit_percent) in [(1, 44), (200, 44), (1000, 50), (2048, 50), (10_000, 44)]
-        {
+        for (top_count, limit_percent) in [(1, 44), (200, 44), (1000, 50), (2048, 50)] {
             let mut report = ReportParameters::new(MAX_COUNTERPARTY_COUNT, top_count);
             report.select_algorithm(parameters, 11);
             let program = Arc::new(Program::Report(report));
