@@ -15,6 +15,7 @@ One file per design decision: the problem, the options, their measurements and w
 - [From the filter's flags to the top k](survivors.md)
 - [Long lists in chunks](chunked-filter.md)
 - [Shortening the wait for a long list](concurrent-chunks.md)
+- [Prepared chunks, on several cores](prepared-chunks.md)
 - [Two layers per round](two-layers-per-round.md)
 - [Ring inputs](ring-inputs.md)
 - [Report sets](report-sets.md)

@@ -66,17 +66,7 @@ With exactly 2t+1 parties (`slow-disk --sync-delay 0s`, on a busy host), a milli
   move. The memory is the index lists of `test_prefixes`: 8 bytes per group and slot of the band, which grows as `rows^1.5`. So chunks stay at 2^19 rows.
 - A first comparison was built with `lto = "off"` to save time. That also turns off inlining between a crate's own code units, and the iterators of `sum_rows` and `Translation` became calls.
 
-## Remaining steps
+## What followed
 
-1. **Prepared chunks.** Give a job one preparation per chunk of up to 2^20 rows. The claim names all chunks' bundles, so one binding covers them, and chunk `i` is a sub-job whose digest covers the claim and `i`. Prepare
-   and spool them in turn; load chunk `i + 1` while chunk `i` runs. The snapshot's `preparation` and `Label::PREPARATION_ATTEMPT` then need the chunk's index. Model-check the binding with a missing and a swapped file first.
-2. Run stages 0 to 3 of `prepared/` under `set_variable_scope` as the steps of `ChunkPipeline`, with the chunk's retry probability. End a chunk with stored keys instead of the shuffle, and keep the present selection among the candidates.
-   Three chunks in flight take about 550 MB at 2^20 rows. Then delete the unprepared steps for PRSS.
-3. Shorten that selection. Its 28 rounds take 3 s for 4 MB, because it has its own unprepared sample and filter.
-4. Derive the masks of a stage's first round while the previous stage's last round travels. The prepared variables that it reads are known then.
-5. **16 parties still miss their target**, at 2 GB and 239 hops. Prepared gadgets with dealt randomness would need 700 mask bits per row as bytes in the spool. Smaller steps: the sixth round of a cycle serves only the sample, and
-   four of the five prime stages exist only to bound their memory.
-6. Replace the index lists of `test_prefixes` by an operation that computes the indices.
-7. Send the 3 spare copies of each piece only after a delay, which would cut 2.86 bytes per opened byte toward 2.0. Measure it under freezes.
-
-Nothing here was timed on separate machines.
+[Prepared chunks](prepared-chunks.md) were built, as one preparation instead of one per chunk. That entry has the remaining steps.
+Not tried: sending the 3 spare copies of each piece only after a delay, which would cut 2.86 bytes per opened byte toward 2.0.
