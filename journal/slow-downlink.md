@@ -60,3 +60,28 @@ An upload's fast sample does not end it, because the machines' shaper passes a b
 | The receiver reads its sockets slowly. | It needs no message, but Linux does not shrink a window that it has advertised, and data that a client waits for would queue behind the rest. |
 | Uploads to two or three relays at once, each with its own window | It needs no detection of late relays, but gives up the order of the inputs. |
 | Batching the control messages to a reserved link | About 700 packets per second arrive, whose acknowledgements take 2.5% of the uplink. Delaying them costs the last input as much as it saves. |
+
+## Result, and what stands in the way
+
+| version | waits of five schedules on separate machines, s | last input saved, s |
+| --- | --- | --- |
+| the lasting limit (`712337aa`) | **14.0, 13.8, 13.6, 13.1, 13.5** | 12.1, 11.7, 11.5, 10.7, 11.1 |
+| with an uplink queue of 50 ms in place of 60 to 120; other machines | 14.8, 12.5, 13.8, 13.9, 12.6 | 12.6, 10.6, 11.5, 11.9, 10.6 |
+
+The second has no gain and was dropped. Its guess was that the queue overflows: ranges waited 110 to 130 ms just before each stall. The stalls were not traced again after it.
+In all these runs the slow party also logged every message. **The targets of 11 s in the median and 13 s at worst are missed.** By the log of the first row:
+
+| part of the wait | s | floor of this design, s |
+| --- | --- | --- |
+| the clients start, and the first range leaves | 0.2 | 0.2 |
+| 9.52 MB of uploads at the 1.1 MB/s that the other traffic leaves | 8.6 | 8.3 |
+| stalls of 0.3 to 0.4 s about every 1.3 s, slow starts at new relays, and repeated ranges | 1.5 to 2.5 | 0 |
+| the last input is saved | 0.4 | 0.3 |
+| its job, under freezes | 1.8 to 2.4 | 1.6 |
+
+So 11 s needs a link without any stall. The next steps, by their size:
+
+1. Find the stalls with the socket's own counters. A lost segment of 22 kB with few behind it probably waits for TCP's timeout. Parity over UDP, or smaller segments, would then end them.
+2. Keep a slow party's other uplink traffic for later. It answers a restarted peer's sync with 230 kB at once, and sends 15 to 40 kB/s of relayed proposals and 10 to 50 kB/s of progress.
+3. The limit grows only while half of it is used, so a false alarm at a party with little traffic lasts 2 hours. That party still joins a job that needs it, a second later.
+4. The rate limit should replace the fetcher's two sources, the throttled sockets and the change to Reno. Each has a test from a real collapse, and none was removed yet.

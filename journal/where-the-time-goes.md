@@ -189,3 +189,46 @@ on which the slow bank's shorter queue is timed first.
 ## Question for separate machines: a hundred parties with bounded repetitions
 
 One starved host held up the last run, and repeated votes collapsed the bare quorum. Both causes have changed, and neither change has run at this size. Do both runs end now? That needs the 101 machines a third time.
+
+## After the rate limit, coded inputs by default and prepared chunks
+
+The machines and the driver are those above; each row had its own cluster or shared one with its neighbour. The builds had a patch that can log messages, which was off except at the slow party. Every result was right, and no submission failed.
+Rows with one wait are single runs.
+
+| run | commit | wait, s | before, s | limit, s | inputs saved: half / 90% / last bank | results stored: half / 90% / last party |
+| --- | --- | --- | --- | --- | --- | --- |
+| 30 jobs, alternately with `b505bc62` | `3b307543` | 4.9, 4.6, 4.4 | 4.7, 4.6, 5.1 | 2.6 | 1.8 / 2.0 / 2.0 | |
+| the same with 4 down | `3b307543` | 8.4 | | | 1.6 / 3.4 / 4.3 | 8.2 / 8.2 / 8.2 |
+| **all faults, five schedules** | `712337aa` | **14.0, 13.8, 13.6, 13.1, 13.5** | 16 to 28 | 9.1 | 2.8 / 7.0 / **12.1** | 13.8 / 13.8 / 13.8 |
+| 300 jobs, 50 s ahead | `3b307543` | 43 | 61 | 21 | 19 / 23 / 33 | 43 / 43 / 43 |
+| 5,000,000 rows, 70 s ahead | `712337aa` | 32 | 68 | 18 | 7.5 / 9.5 / 11.4 | 28.6 / 28.6 / 28.6 |
+| the same, 4 s ahead | `712337aa` | 58 | 68 | | 10 / 12 / 16 | 55 / 55 / 55 |
+| 250 banks, a process per job | `7b2d0269` | **16.9** | 39; 21.7 coded | 11 | 12.0 / 13.8 / 14.8 | 16.5 / 16.5 / 16.5 |
+| 1,500 banks, a manifest each | `7b2d0269` | 145 | 139 coded | 49 | 93 / 114 / 142 | 143 / 144 / 144 |
+| 100 parties | `cae5c860` | 156 | unfinished | 17 | 20 / 33 / **150** | 156 / 156 / 156 |
+| 100 parties | `3b307543` | **61** | | 17 | 16 / 23 / **42** | 61 / 61 / 61 |
+| the same, 33 down | `dc7a9a96` | no plan in 175 s | unfinished | 21 | 38% of the inputs | |
+| the same, 33 down | `3b307543` | **175**, 2.9 times the healthy wait | | 21 | 34 / 39 / 42 | 175 / 175 / 175 |
+
+The long list's phases begin 3 s after its wait, because its files take that long to parse. The runs of `3b307543` and `7b2d0269` also had the [shorter uplink queue](slow-downlink.md#result-and-what-stands-in-the-way) that was dropped.
+
+| run | until 90% of the banks had saved: % of cores, event loop, disk, sending; Mbit/s in | afterwards | seconds per job from its start |
+| --- | --- | --- | --- |
+| 4 down | 14, 18, 43, 9; 337 | 13, 15, 9, 5; 324 | pieces 3.69, votes 0.17, computing 0.14, agreement 0.14 |
+| all faults | 9, 17, 38, 19; 243 | 7, 10, 25, 12; 201 | pieces 1.62, standby 0.66, computing 0.17 |
+| 300 jobs | 29, 52, 46, 53; **595** | 28, 44, 31, 21; 426 | pieces 3.99, memory 2.68, standby 1.93, randomness 0.73 |
+| 5,000,000 rows | 10, 8, 15, 13; 332 | 13, 4, 3, 7; 211 | **pieces 10.0, computing 6.1**, inputs 0.9 |
+| 250 banks | 32, 69, 75, 24; **609** | 25, 37, 31, 9; 467 | pieces 1.78, inputs 0.23, computing 0.18 |
+| 1,500 banks | 29, **84**, 51, 22; 431 | 9, 21, 15, 5; 91 | pieces 3.39, computing 1.61, inputs 1.47 |
+| 100 parties | 30, 51, 30, 41; 108 | 34, 47, 13, 61; 94 | **pieces 14.0**, computing 4.6, inputs 3.1, randomness 2.3, memory 1.7 |
+| 33 down | 28, 40, 16, 24; 98 | 22, 20, 4, 15; 123 | **memory 44.0, pieces 35.8**, inputs 7.3, randomness 2.0 |
+
+### Why the last ones were last
+
+- **Under faults, the slow bank.** Its uplink [stalls for a fifth of the time](slow-downlink.md#result-and-what-stands-in-the-way). The banks of the killed and the frozen parties make the 90% late, and are not last.
+- **Thirty jobs have not gained.** The inputs still take 2 s, of which 0.3 s prove the link, and no job ends before 3.7 s. The tunnel carries about 450 Mbit/s, at which the bytes alone take over 4 s. Only fewer bytes can help.
+- **300 jobs and 250 banks fill the tunnel.** The last of the 300 is prepared 41 s after the submissions begin, and one slower host's bank is 10 s behind the others.
+- **At 1,500 banks the event loop is the limit**, and in the last 30 s that of one gateway, which keeps the banks that chose it.
+- **At 100 parties the slowest host's bank is last**, by 19 s, and the jobs then end together. A party gets about 0.7 of its 2 cores there, because the tunnel takes the rest. [That entry](many-jobs-at-a-hundred.md) has the profile.
+- **With 33 down nobody is last.** All inputs are saved after 42 s. The jobs then wait for memory, and every round for the slowest of the 67, with no resource above a third.
+- **The long list** waits for hops and for its slowest member's computing, with [idle links](prepared-chunks.md).
