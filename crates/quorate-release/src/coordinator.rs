@@ -184,11 +184,16 @@ impl Coordinator {
     }
 
     /// Follows the roster that is in effect. `signer` is this process's party in it.
+    /// Drops the request of a member that has left, has new keys, or has lost its party.
     pub fn set_roster(&mut self, roster: Roster, signer: Option<(PartyId, Arc<Identity>)>) {
         if roster.get_epoch() != self.roster.get_epoch() {
             self.peers.clear();
             self.report.proposal = None;
         }
+        self.requests.retain(|&member, _| {
+            roster.get_member(member) == self.roster.get_member(member)
+                && (roster.get_party(member).is_some() || self.roster.get_party(member).is_none())
+        });
         (self.roster, self.signer) = (roster, signer);
     }
 

@@ -10,7 +10,7 @@ use quorate_release::{
 };
 use quorate_types::identity::Identity;
 use quorate_types::ids::{MemberId, PartyId};
-use quorate_types::roster::Roster;
+use quorate_types::roster::{Roster, RosterChange};
 use quorate_types::time::Timestamp;
 use serde_json::json;
 
@@ -81,6 +81,15 @@ impl Cluster {
             Some((PartyId(index as u8), self.identities[index].clone())),
         );
         party
+    }
+
+    /// Applies a `change` that keeps the parties.
+    fn change_roster(&mut self, change: RosterChange) {
+        self.roster = (self.roster.apply_change(change)).expect("the change is valid");
+        for ((index, party), identity) in (0..).zip(&mut self.parties).zip(&self.identities) {
+            let signer = (PartyId(index), identity.clone());
+            party.set_roster(self.roster.clone(), Some(signer));
+        }
     }
 
     fn install_releases(&mut self, indices: std::ops::Range<usize>, releases: &[Release]) {
@@ -309,6 +318,9 @@ fn a_request_needs_its_slack_and_a_certificate() {
                 cluster.parties[0].handle_activation(cluster.now, member, request);
             }
             cluster.run_for_seconds(1);
+            if min_slack == 1 {
+                assert_eq!(cluster.count_votes(), 0);
+            }
         }
         assert_eq!(cluster.count_votes(), expected_count);
     }
@@ -383,6 +395,42 @@ fn only_more_than_t_members_can_give_up_the_slack() {
     cluster.request_activation(1, 1);
     cluster.run_for_seconds(4);
     assert_eq!(cluster.list_running_releases(), [NEXT, NEXT, NEXT, FIRST]);
+}
+
+#[test]
+fn a_request_stops_counting_when_its_member_is_removed_or_its_keys_are_replaced() {
+    let generate_keys = |name: &str| {
+        let identity = Identity::generate_keys(&mut rand::rng());
+        [(name.to_owned(), identity.get_public_keys())].into()
+    };
+    let build_addition = |name| RosterChange {
+        added_clients: generate_keys(name),
+        ..RosterChange::default()
+    };
+    let removal = RosterChange {
+        removed_members: ["operator".to_owned()].into(),
+        ..RosterChange::default()
+    };
+    let rekeying = RosterChange {
+        replaced_keys: generate_keys("operator"),
+        ..RosterChange::default()
+    };
+    for (change, expected) in [
+        (build_addition("other"), [NEXT, NEXT, NEXT, FIRST]),
+        (removal, [FIRST; 4]),
+        (rekeying, [FIRST; 4]),
+    ] {
+        let mut cluster = Cluster::new();
+        cluster.change_roster(build_addition("operator"));
+        cluster.install_releases(0..3, &[FIRST, NEXT]);
+        let operator = cluster.roster.find_by_name("operator");
+        cluster.request_activation(operator.expect("it is a member").0, 1);
+        cluster.run_for_seconds(10);
+        cluster.change_roster(change.clone());
+        cluster.request_activation(1, 1);
+        cluster.run_for_seconds(4);
+        assert_eq!(cluster.list_running_releases(), expected, "{change:?}");
+    }
 }
 
 #[test]
