@@ -391,21 +391,33 @@ mod tests {
         assert_ne!(deal_bundle(1, 1, 1).1, expected.1);
     }
 
-    #[test]
-    fn preparation_of_the_longest_list_fits_the_share_of_an_open_job() {
+    /// Asserts that a report of the longest list prepares less than `limit_percent` of the default memory budget.
+    fn assert_preparation_size(top_count: usize, limit_percent: usize) {
         let parameters = SharingParameters::new(11, 3).unwrap();
         let budget_bytes = EngineConfig::default().memory_budget_bytes;
+        let mut report = ReportParameters::new(MAX_COUNTERPARTY_COUNT, top_count);
+        report.select_algorithm(parameters, 11);
+        let program = Arc::new(Program::Report(report));
+        let prepared = PreparedProgram::new(&program, parameters, &MaskedBundles, 0).unwrap();
+        assert!(
+            prepared.size_bytes < budget_bytes / 100 * limit_percent,
+            "the preparation exceeds {limit_percent}% of the budget: k={top_count}, size_bytes={}",
+            prepared.size_bytes
+        );
+    }
+
+    #[test]
+    fn preparation_of_the_longest_list_fits_the_share_of_an_open_job() {
         for (top_count, limit_percent) in [(1, 44), (200, 44), (1000, 50), (2048, 50)] {
-            let mut report = ReportParameters::new(MAX_COUNTERPARTY_COUNT, top_count);
-            report.select_algorithm(parameters, 11);
-            let program = Arc::new(Program::Report(report));
-            let prepared = PreparedProgram::new(&program, parameters, &MaskedBundles, 0).unwrap();
-            assert!(
-                prepared.size_bytes < budget_bytes / 100 * limit_percent,
-                "k={top_count}: {}",
-                prepared.size_bytes
-            );
+            assert_preparation_size(top_count, limit_percent);
         }
+    }
+
+    /// A known issue: a report with this k has no chunks.
+    #[test]
+    #[should_panic(expected = "the preparation exceeds 44% of the budget")]
+    fn preparation_of_the_longest_list_with_a_large_k_fits_the_share_of_an_open_job() {
+        assert_preparation_size(10_000, 44);
     }
 
     #[test]
