@@ -10,9 +10,10 @@ use quorate_math::SharingParameters;
 use quorate_protocol::message::{DirectoryMessage, Message};
 use quorate_protocol::{ExchangeMessage, ReductionMessage};
 use quorate_sim::altered_client::Forgery;
+use quorate_sim::checker::Property;
 use quorate_sim::history::{EventKind, FaultKind, InputSeed};
 use quorate_sim::{ClusterConfig, JobScript, Scenario, Simulation};
-use quorate_types::ids::{BankSet, Digest, PartyId};
+use quorate_types::ids::{BankSet, Digest, PartyId, PartySet};
 use rayon::prelude::*;
 
 use crate::common::{TestResult, select_parties, start_cluster};
@@ -133,13 +134,18 @@ fn store_shares_of_sum(party_count: usize) -> TestResult<(Simulation, Vec<Digest
 }
 
 /// The first party gives its share of a sum to its engine, and the others restart without theirs.
-fn lose_sharing_after_a_read() -> TestResult<Simulation> {
+/// Kills `stopped_parties` before their denials prove the loss, and runs until the job ends.
+fn lose_sharing_after_a_read(stopped_parties: PartySet) -> TestResult<Simulation> {
     let (mut simulation, shares) = store_shares_of_sum(4)?;
     let others = select_parties(1..4);
     simulation.set_read_delay(others, Some(&shares), 3 * SECOND);
     simulation.run_for(2 * SECOND);
     simulation.set_read_delay(others, None, Duration::ZERO);
     simulation.delete_blobs(others, &shares);
+    if !stopped_parties.is_empty() {
+        simulation.run_for(SECOND);
+        simulation.start_fault(FaultKind::Kill, stopped_parties);
+    }
     simulation.run_until("the job ends", 2 * TIMEOUT, |simulation| {
         let has_failed = |kind: &_| matches!(kind, EventKind::JobFailed { .. });
         simulation.count_results() + simulation.count_events(has_failed) > 0
@@ -147,11 +153,32 @@ fn lose_sharing_after_a_read() -> TestResult<Simulation> {
     Ok(simulation)
 }
 
+/// The job's failure is the known issue of the next test.
+#[test]
+fn a_job_that_fails_for_a_lost_sharing_of_a_sum_violates_no_other_property() -> TestResult {
+    let mut simulation = lose_sharing_after_a_read(PartySet::default())?;
+    let statistics = simulation.get_statistics(PartyId(1));
+    assert!(statistics.expect("it runs").faulty_parties.is_empty());
+    simulation.finish_run_except(&mut |violation| {
+        violation.property == Property::DurableInput
+            && (violation.description).starts_with("job job failed with 4 saved inputs")
+    })?;
+    Ok(())
+}
+
 /// A known issue: the job fails, although its inputs are intact.
 #[test]
 #[should_panic(expected = "the job has no result")]
 fn a_lost_sharing_of_a_sum_is_dealt_again_from_the_inputs() {
-    let simulation = lose_sharing_after_a_read().expect("the job ends");
+    let simulation = lose_sharing_after_a_read(PartySet::default()).expect("the job ends");
+    assert!(simulation.count_results() > 0, "the job has no result");
+}
+
+/// A known issue: the job waits for the stopped party, although a quorum runs and has the inputs.
+#[test]
+#[should_panic(expected = "Timeout(\"the job ends\")")]
+fn a_quorum_replaces_the_sharing_of_a_sum_that_only_stopped_parties_may_hold() {
+    let simulation = lose_sharing_after_a_read(select_parties([3])).expect("the job ends");
     assert!(simulation.count_results() > 0, "the job has no result");
 }
 

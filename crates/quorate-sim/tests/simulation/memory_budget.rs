@@ -181,16 +181,15 @@ fn the_last_of_three_dealt_sets_under_a_small_budget_advances_within_the_time_to
     );
 }
 
-/// Runs a seed with 40 reports, which take 5 s each, and 6 parties that shrink to 3.
-fn run_series_with_restatements(budget_bytes: usize) {
+/// Runs a seed with 40 reports, which take 5 s each, and 6 parties that shrink to 3. Only `last_job` may never end.
+fn run_series_with_restatements(budget_bytes: usize, last_job: Option<&str>) {
     let mut scenario = Scenario::from_seed(FIRST_EPOCH_SEED + 15_000_167);
     scenario.config.engine.memory_budget_bytes = budget_bytes;
-    let (mut violations, mut has_last_job) = (Vec::new(), false);
+    let mut violations = Vec::new();
     let outcome = scenario.run_simulation_except(&mut |violation| {
         let is_last_job = violation.property == Property::Resumption
-            && violation.description.starts_with("job series-fix-")
-            && violation.description.ends_with("never ended")
-            && !std::mem::replace(&mut has_last_job, true);
+            && last_job.is_some_and(|id| violation.description.starts_with(&format!("job {id} ")))
+            && violation.description.ends_with("never ended");
         violations.push(violation.to_string());
         is_last_job || violation.is_late_resumption()
     });
@@ -206,13 +205,13 @@ fn run_series_with_restatements(budget_bytes: usize) {
 #[should_panic(expected = "was due and had a quorum")]
 #[ignore = "second tier"]
 fn ten_sets_under_a_small_budget_advance_within_the_time_to_resume() {
-    run_series_with_restatements(16 << 10);
+    run_series_with_restatements(16 << 10, Some("series-fix-4"));
 }
 
 #[test]
 #[ignore = "second tier"]
 fn ten_sets_within_the_budget_advance_within_the_time_to_resume() {
-    run_series_with_restatements(1 << 30);
+    run_series_with_restatements(1 << 30, None);
 }
 
 /// The seed has memory for the preparation of one report. Its faults leave the second set with too few inputs.
