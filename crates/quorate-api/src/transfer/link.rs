@@ -42,6 +42,8 @@ const MAX_DELIVERY_COUNT: usize = 128;
 pub struct Peers {
     /// The parties that can get ranges, nearest first, with their round-trip times.
     pub round_trip_times: Vec<(PartyId, Duration)>,
+    /// The parties whose round-trip time has not been measured.
+    pub estimated_parties: PartySet,
     /// The parties that report themselves as slow.
     pub suspects: PartySet,
     /// The typical delay of heartbeats beyond their latency. The sender's uplink does not cause it.
@@ -413,6 +415,10 @@ impl Link {
                 path.min_round_trip_times = [path.min_round_trip_times[1], None];
                 path.clock_offset_us = None;
             }
+        }
+        // The excess over a low estimate would count as a queue, which no lower rate removes.
+        for party in (self.peers.estimated_parties - peers.estimated_parties).iter() {
+            self.get_path(party).min_round_trip_times = [None; 2];
         }
         for &(party, time) in &peers.round_trip_times {
             let path = self.get_path(party);

@@ -285,8 +285,11 @@ pub(super) fn list_peers(context: &Context) -> Peers {
         let is_silent = !context.responsive_peers.contains(peer);
         (is_silent, time.as_millis() / 5, peer < context.party, peer)
     });
+    let is_estimated =
+        |peer: &PartyId| (view.round_trip_times.get(peer.to_index())).is_none_or(Option::is_none);
     Peers {
         round_trip_times,
+        estimated_parties: context.peers.iter().filter(is_estimated).collect(),
         suspects: view.self_suspects | (context.peers - context.responsive_peers),
         queueing_delay: view.queueing_delay,
         is_congested: view.is_link_congested,

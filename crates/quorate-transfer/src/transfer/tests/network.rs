@@ -71,6 +71,8 @@ pub(super) struct Network {
     pub message_count: usize,
     /// The one-way delay that the link of [`OWN_PARTY`] adds.
     pub added_latency: Duration,
+    /// Whether the keepalives have measured the round-trip times.
+    pub has_round_trip_times: bool,
     /// Whether the one-way delays are spread over 20 to 150 ms.
     pub is_wide_area: bool,
     /// The statuses that the bank's clients got, with the index of their transfer.
@@ -157,6 +159,7 @@ impl Network {
             silent_parties: PartySet::default(),
             sent_ranges: Vec::new(),
             added_latency: Duration::ZERO,
+            has_round_trip_times: true,
             is_wide_area: false,
             statuses: Vec::new(),
         }
@@ -329,11 +332,10 @@ impl Network {
         handle: impl FnOnce(&mut Receiver, &mut Context),
     ) {
         let parties = PartySet::with_all(self.nodes.len());
-        let round_trip_times = Vec::from_iter(
-            parties
-                .iter()
-                .map(|peer| Some(2 * self.get_latency(party, peer))),
-        );
+        let round_trip_times = Vec::from_iter(parties.iter().map(|peer| {
+            self.has_round_trip_times
+                .then(|| 2 * self.get_latency(party, peer))
+        }));
         let node = &mut self.nodes[party.to_index()];
         if node.is_frozen || self.stopped_parties.contains(party) {
             return;

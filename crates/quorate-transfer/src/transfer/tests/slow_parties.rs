@@ -125,6 +125,18 @@ fn a_relay_that_answers_late_after_a_retransmission_keeps_its_uploads() {
 }
 
 #[test]
+fn a_round_trip_above_the_initial_estimate_is_not_taken_for_a_queue() {
+    let mut network = Network::new(FAST_MBIT);
+    (network.added_latency, network.has_round_trip_times) = (Duration::from_millis(120), false);
+    network.run_for(Duration::from_millis(100));
+    network.has_round_trip_times = true;
+    network.run_for(Duration::from_secs(10));
+    network.start_transfers(30);
+    let duration_ms = network.wait_until_saved(29);
+    assert!(duration_ms < 3000, "{duration_ms}");
+}
+
+#[test]
 fn small_inputs_do_not_renew_an_ended_saturation() {
     let mut network = Network::new(1);
     network.start_transfers(1);
