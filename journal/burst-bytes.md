@@ -89,8 +89,20 @@ At 9.6 MB each, 490 Mbit/s allow 6.4 per second. The earlier figure of 2.3 had d
 | | Late pieces make no member suspect. | Members admit a job at different times. A suspect opens a vacancy in every queued job. |
 
 The first version had only the small committee, and made things worse. Of 150 jobs with 22 s of lead time, the last ended after 36.7 s instead of 35.8 s, and a job took 20.6 MB in all instead of 18.9:
-uploads starved the preparations, whose committees then grew. **The rules in the table have not been timed together, nor under faults.** To compare them, make `has_long_backlog` false, and run
-`quorate-bench hourly --jobs 150 --manifest --lead-time 22s --bandwidth-mbit 550 --trace`. The log line "joined the committee of a running job" counts the committees that grew.
+uploads starved the preparations, whose committees then grew. With all the rules, and without those above 32 s, once each:
+
+| `hourly --jobs 150 --manifest --lead-time 22s --bandwidth-mbit 550` | longest wait, s | MB in the wait | openings of a due job, MB | committees that grew |
+| --- | --- | --- | --- | --- |
+| without | 33.1 | 11.3 | 4.1 | 94 |
+| **with** | 31.9 | 8.9 | 2.6 | 1 |
+
+No backlog was timed under faults, and no test has two slow members in a committee of 2t+2 behind one.
+
+## On separate machines
+
+At `3b307543`, **300 jobs took 43.2 s instead of 61 s**, with the first result after 11.5 s and the median after 28.4 s, at 595 Mbit/s. The last preparation still ended 41 s into the wait.
+**Thirty jobs gained nothing beyond the noise**: 4.93, 4.60 and 4.43 s, alternately with 4.71, 4.62 and 5.08 s. Their inputs had been saved after about 2 s before too, against 3.4 s in the simulator,
+so the simulator's gain does not carry over. With four parties down they took 8.4 s. On one host, coded inputs took 5.87 s against 5.61 s, once each.
 
 ## Open jobs and exports
 
@@ -104,4 +116,5 @@ The export wrote 156 results per second, of which five of its six steps were the
 - A due job without a preparation starts four spare dealers, even behind a backlog.
 - With packed preparations and a small budget, one job in about ten gets a correction or a larger segment after it is due. The cause was not found. So
   `every_open_job_is_prepared_once_and_its_files_end_with_it`, which watches one dealer in one seed, can fail after any change of the simulator's timing.
+- Dealt preparations keep the order of the deadlines. In the order of the uploads, a restarted party of `restarts_and_failures_discard_no_preparation` dealt 42 kB in the wait. That may be the same defect.
 - `hop_bytes` assumes 1 Gbit/s, and nothing measures it.

@@ -28,9 +28,14 @@ pub(super) struct PreparationQueue {
     pub next_sweep_at: Timestamp,
 }
 
-/// Returns the time that orders the open `job`.
+/// Returns the time that orders the open `job`. With PRSS it is that of the uploads. With dealt randomness, that order
+/// made a restarted party deal again in the wait (`journal/burst-bytes.md`).
 pub(super) fn get_ranked_deadline(job: &Job) -> Timestamp {
-    job.instance.compute_rank_time() + job.get_rank_offset()
+    let time = match job.get_roster().get_parameters().is_dealt {
+        true => job.instance.get_deadline(),
+        false => job.instance.compute_rank_time(),
+    };
+    time + job.get_rank_offset()
 }
 
 impl PreparationQueue {
