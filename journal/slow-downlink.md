@@ -61,6 +61,13 @@ An upload's fast sample does not end it, because the machines' shaper passes a b
 | Uploads to two or three relays at once, each with its own window | It needs no detection of late relays, but gives up the order of the inputs. |
 | Batching the control messages to a reserved link | About 700 packets per second arrive, whose acknowledgements take 2.5% of the uplink. Delaying them costs the last input as much as it saves. |
 
+## A fast link that took itself for slow
+
+With 4 parties down, one bank's input of 3,000,000 rows took 58 s where the others took 5 to 17. Its party's estimate of a link of 1 Gbit/s fell steadily from 871 to 194 kB/s.
+The shortest round trip to a peer is kept for up to 2 minutes, and the initial estimate of 200 ms had counted as one. Toward a peer further away than that, every range then seemed to have waited, which no lower rate removes.
+A measurement now replaces the estimate: 30 inputs in the model take under 3 s instead of 14. **All runs on separate machines precede this fix**, and most began within those 2 minutes.
+A route that really becomes longer still has that effect. The rate should not fall while the delay stays constant.
+
 ## Result, and what stands in the way
 
 | version | waits of five schedules on separate machines, s | last input saved, s |

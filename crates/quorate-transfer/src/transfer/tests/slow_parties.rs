@@ -137,6 +137,18 @@ fn a_round_trip_above_the_initial_estimate_is_not_taken_for_a_queue() {
 }
 
 #[test]
+#[should_panic(expected = "the uploads took")]
+fn a_round_trip_that_has_just_grown_is_not_taken_for_a_queue() {
+    let mut network = Network::new(FAST_MBIT);
+    network.run_for(Duration::from_secs(1));
+    network.added_latency = Duration::from_millis(60);
+    network.run_for(Duration::from_secs(10));
+    network.start_transfers(10);
+    let duration_ms = network.wait_until_saved(9);
+    assert!(duration_ms < 3000, "the uploads took {duration_ms} ms");
+}
+
+#[test]
 fn small_inputs_do_not_renew_an_ended_saturation() {
     let mut network = Network::new(1);
     network.start_transfers(1);

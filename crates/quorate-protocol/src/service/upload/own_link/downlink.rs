@@ -176,6 +176,16 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "the link still counts as slow")]
+    fn a_link_that_has_become_fast_is_noticed_without_traffic() {
+        let mut model = Model::default();
+        model.run_for(10.0, 2);
+        model.is_idle = true;
+        model.run_for(1000.0, 60);
+        assert!(!model.is_slow(), "the link still counts as slow");
+    }
+
+    #[test]
     fn neither_a_full_fast_link_nor_a_lack_of_cpu_time_counts_as_slow() {
         let mut model = Model::default();
         model.run_for(100.0, 10);
