@@ -107,6 +107,19 @@ The simulator's check of the masks disagreed in seeds 11250000098 and 1100000078
 A linear opening so discloses only that sharing of zero. But a product `f(i) * x(i)` under one mask, once for each sharing, discloses the shares `f(i)`, and nothing forbids a circuit to multiply an input.
 **Replay is harmless only if the shares are equal, and not just the values.** A fix must put the sharing's ID into the labels of all masks, or end the retry before any party reads another sharing.
 
+Rollbacks beyond the register's tolerance can still decide a second sharing, because the continuity value binds only the plan. A model-labelled review found that, and a static
+analysis of the compiled stages (`tests/report/input_linearity.rs` of `quorate-circuit`) then showed which reports multiply an input:
+
+| circuit | first use of the sum's shares |
+| --- | --- |
+| shuffle, filter first, chunks, batches of holders, all totals | One linear, masked opening. Everything else reads its result. |
+| radix select without limits | Linear openings. Its products with the totals are in later stages, which read a variable. |
+| **radix select with limits** | **It multiplied them by the secret flag "above the limit", so two sharings could have disclosed which rows exceed their limits.** It now opens the totals under a fresh mask first: 8 bytes per row, in parallel with the comparison. |
+| conversion of inputs of release 0.1.0 | It multiplies bits, but those inputs are never coded. |
+
+Sets and follow-ups run these circuits, and a user's program has no coded inputs. The leak was derived, not reproduced with rolled-back disks.
+**The real fix is to endorse the sharing's ID like a plan**, so that a second sharing gets other masks. Until then privacy depends on this property of the circuits.
+
 ## Wrong seeds
 
 A client can give wrong seeds to the n-(2t+1) parties whose receipts it does not need. The job then needs all 2t+1 others, and its status names the bank while it waits for one.
@@ -132,7 +145,7 @@ The same bank can withhold the report by not submitting, so none was built.
 
 Traps:
 
-- No mask's label covers the sharing of a sum. If rollbacks make its register decide twice, only the new continuity value separates the two; nobody has proven that it always does.
+- No mask's label covers the sharing of a sum. So [no circuit may multiply a coded input](#a-lost-sharing), which rules out coded inputs for users' programs.
 - A series keeps its form. One that an earlier release created, or that has outgrown 13 parties, needs `job amend --coded-inputs`. An input of release 0.1.0 is not carried across any amendment.
 - With dealt randomness, pieces are repaired from t+1 helpers even where d is smaller, because they share a store with the other inputs.
 - A gateway holds n/d times an upload. A threshold far above the default makes d small.

@@ -12,6 +12,7 @@ use quorate_math::PRIME_MODULUS;
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 
+use crate::input_linearity::multiplies_input_shares;
 use crate::{Distribution, TestResult};
 
 pub struct Job {
@@ -279,6 +280,12 @@ impl Job {
             let reads_dealer =
                 (stage.get_inputs().iter()).any(|id| matches!(id.source, InputSource::Dealer(_)));
             assert!(!reads_dealer || program.needs_dealers(&context, &revealed));
+            assert!(
+                !multiplies_input_shares(&stage, &self.bit_input_banks),
+                "stage {} multiplies the shares of an input: {:?}",
+                revealed.len(),
+                self.parameters
+            );
             evaluator.run_stage(stage)?;
             let stage_index = revealed.len();
             revealed.push(alter_output(

@@ -5,6 +5,7 @@ mod dealers;
 mod filter_first;
 mod holder_batches;
 mod holders;
+mod input_linearity;
 mod job;
 mod mapping;
 mod overflow;

@@ -23,7 +23,7 @@ use rayon::prelude::*;
 /// compiler, raise the version and append a digest. Replace one only if no release has its version.
 const DIGESTS: &[&str] = &[
     "d68b51934173d8283ace7870b8e771ff1559981f13aa6810023bd5718a97712a",
-    "930e143a1493faa230cf3e226d0652b5edf4d0c97241b8ea0430bfc9d374e82c",
+    "34ef8dd891e9e77cc6372b69b150fca456f9b5759617f8ab8b2c330981431f9c",
 ];
 
 const BANK_COUNT: usize = 7;
