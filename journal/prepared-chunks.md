@@ -44,7 +44,8 @@ The machine finds the subgraphs itself, as the connected components of a stage, 
 | `slow-disk --sync-delay 0s`: exactly 2t+1 parties | 84.1 | 16.6 | 50 | 943 | 26.8 | 1,412 |
 | `hourly-faults --slow-bank-mbit 1000`: a kill and freezes | 71.0 | 20.6 | 57 | 862 | 23.1 | 1,514 |
 
-Under faults the job keeps its time, but **about 65 and 50 s pass before it is due**. The cause was not found, and the earlier code was not run under these faults.
+Under faults the job keeps its time, but **about 65 and 50 s pass before it is due**. The earlier code was not run under these faults.
+The cause was a false alarm of the link's rate limit (slow-downlink.md): with 5e03767e, 3 million rows at exactly 2t+1 parties take 29.5 s and not 71.5, one run each. These two rows were not measured again.
 A million rows took 8.0 s and 851 MB at 11 parties (7.4 and 671 before), and 45.7 s with 244 hops at 16 (47.4 before).
 
 On separate machines, one run each: **32.0 s** with 70 s of lead time, and 58.2 s with 4 s, against 68 before. The first had 3.4 s before its first request, 11.4 s of uploads, 10.0 of pieces,

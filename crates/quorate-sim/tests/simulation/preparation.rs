@@ -349,8 +349,9 @@ fn a_preparation_that_meets_corruption_is_replaced_before_its_job_is_due() -> Te
             }
         });
         simulation.run_for(LATE_DELAY / 2);
-        simulation.end_fault(corruption);
+        // `end_fault` restarts the corrupted parties, which resets their statistics.
         let has_stopped = sum_statistics(&simulation, |engine| engine.stopped_attempt_count) > 0;
+        simulation.end_fault(corruption);
         wait_for_preparations(&mut simulation, 7)?;
         assert_eq!(count_submissions(&simulation), 10);
         finish_job(&mut simulation)?;
