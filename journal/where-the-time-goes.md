@@ -232,3 +232,16 @@ The long list's phases begin 3 s after its wait, because its files take that lon
 - **At 100 parties the slowest host's bank is last**, by 19 s, and the jobs then end together. A party gets about 0.7 of its 2 cores there, because the tunnel takes the rest. [That entry](many-jobs-at-a-hundred.md) has the profile.
 - **With 33 down nobody is last.** All inputs are saved after 42 s. The jobs then wait for memory, and every round for the slowest of the 67, with no resource above a third.
 - **The long list** waits for hops and for its slowest member's computing, with [idle links](prepared-chunks.md).
+
+### On one machine, beside 0.5.0
+
+One pair of `quorate-bench` runs per scenario, 0.5.0 and `3b307543`, so differences of a tenth prove nothing. The rate limit gains only on the slowest link here.
+
+| scenario | 0.5.0, s | `3b307543`, s |
+| --- | --- | --- |
+| `single` | 1.75 | 1.75 |
+| `burst-faults` | 3.98 | 3.76 |
+| `slow-bank` at 10 Mbit/s | 2.64 | 2.87 |
+| `slow-bank` at 1 Mbit/s | 6.53 | 5.65 |
+| `lossy` | 2.83 | 3.09 |
+| `hourly-faults` | 12.1 | 13.8; 12.4 with `5e03767e` |
