@@ -117,7 +117,12 @@ analysis of the compiled stages (`tests/report/input_linearity.rs` of `quorate-c
 | **radix select with limits** | **It multiplied them by the secret flag "above the limit", so two sharings could have disclosed which rows exceed their limits.** It now opens the totals under a fresh mask first: 8 bytes per row, in parallel with the comparison. |
 | conversion of inputs of release 0.1.0 | It multiplies bits, but those inputs are never coded. |
 
-Sets and follow-ups run these circuits, and a user's program has no coded inputs. The leak was derived, not reproduced with rolled-back disks.
+Sets and reports as follow-ups run these circuits. The leak was derived, not reproduced with rolled-back disks.
+
+**The first fix claimed that a user's program has no coded inputs, which was wrong**: as a follow-up it reads the report's. A second model-labelled review found that such a program multiplied them by
+the secret outcome of its range test, and the analysis confirmed it in the first stage. It now opens them under a fresh mask too.
+That review also left a lead: a register decides the sharing of an input that a change of the parties has moved, the plan does not name it, and programs multiply such inputs freely. Nobody has established whether the masks cover that sharing.
+
 **The real fix is to endorse the sharing's ID like a plan**, so that a second sharing gets other masks. Until then privacy depends on this property of the circuits.
 
 ## Wrong seeds
@@ -145,7 +150,7 @@ The same bank can withhold the report by not submitting, so none was built.
 
 Traps:
 
-- No mask's label covers the sharing of a sum. So [no circuit may multiply a coded input](#a-lost-sharing), which rules out coded inputs for users' programs.
+- No mask's label covers the sharing of a sum. So [no circuit may multiply a coded input](#a-lost-sharing) before `Planner::reshare_vector`.
 - A series keeps its form. One that an earlier release created, or that has outgrown 13 parties, needs `job amend --coded-inputs`. An input of release 0.1.0 is not carried across any amendment.
 - With dealt randomness, pieces are repaired from t+1 helpers even where d is smaller, because they share a store with the other inputs.
 - A gateway holds n/d times an upload. A threshold far above the default makes d small.

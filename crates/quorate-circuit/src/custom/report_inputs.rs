@@ -67,7 +67,8 @@ impl ReportInputs {
         // The test must exclude some field element.
         let is_inside = planner.test_all_inside(tested, [minimum.max(1 - MAX_MAGNITUDE), maximum]);
         let factors = planner.gather_strided(is_inside, 0, &[(tested.length, 0)]);
-        let valid = planner.multiply_vectors(tested, factors);
+        let reshared = planner.reshare_vector(tested);
+        let valid = planner.multiply_vectors(reshared, factors);
         match valid.length < amounts.length {
             true => [planner.pad_vector(valid, amounts.length), is_inside],
             false => [valid, is_inside],

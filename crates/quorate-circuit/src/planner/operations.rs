@@ -143,6 +143,13 @@ impl Planner {
         )
     }
 
+    /// Opens `value` under a fresh mask, so that the shares of the result do not depend on those of `value`.
+    /// A product may read a coded input only through this: see "Two sharings" in `docs/design/coded-inputs.md`.
+    pub fn reshare_vector(&mut self, value: Vector) -> Vector {
+        let open_value = |builder: &mut Builder, nodes: &[NodeId]| vec![builder.open_sum(nodes[0])];
+        self.add_task(&[value], &[value.length], TaskCost::new(1, 0), open_value)[0]
+    }
+
     /// Returns the element-wise product.
     pub fn multiply_vectors(&mut self, left: Vector, right: Vector) -> Vector {
         self.add_computation(

@@ -20,8 +20,7 @@ use super::output::ReportRow;
 use super::parameters::{AMOUNT_LIMIT_HUNDREDTHS, ReportParameters, ReportView};
 use crate::integer::{MAX_DIFFERENCE, decode_integers};
 use crate::planner::{Planner, StagePlan, TaskCost, Vector};
-use crate::stage::NodeId;
-use crate::{Builder, ProgramContext, ProgramError};
+use crate::{ProgramContext, ProgramError};
 
 /// Exceeds the absolute value of any total, so that a selected row is never zero.
 const SELECTED_BIAS: i64 = 1 << 59;
@@ -67,11 +66,7 @@ fn plan_views(
 ) -> Vec<Vec<Vector>> {
     if parameters.get_limits().is_some() {
         let is_above = test_positive(planner, totals, range[1]);
-        // No product may read the shares of the inputs: see "Two sharings" in `docs/design/coded-inputs.md`.
-        let open_totals =
-            |builder: &mut Builder, nodes: &[NodeId]| vec![builder.open_sum(nodes[0])];
-        let cost = TaskCost::new(1, 0);
-        let reshared = planner.add_task(&[totals], &[totals.length], cost, open_totals)[0];
+        let reshared = planner.reshare_vector(totals);
         (totals, range[0]) = (planner.multiply_vectors(is_above, reshared), 0);
     }
     let row_count = parameters.get_result_row_count();

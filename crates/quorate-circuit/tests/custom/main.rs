@@ -5,6 +5,8 @@ mod bristol;
 mod division;
 mod filtered;
 mod format;
+#[path = "../common/input_products.rs"]
+mod input_products;
 mod limits;
 mod lists;
 mod long_vectors;

@@ -5,6 +5,7 @@ use quorate_circuit::custom::{ListContent, MAX_MAGNITUDE, Notation, Reduction, R
 use quorate_math::PRIME_MODULUS;
 
 use super::*;
+use crate::input_products::multiplies_input_shares;
 
 /// Outputs the two largest elements of the `reduction` over the banks.
 fn build_program(
@@ -77,6 +78,28 @@ fn an_amount_outside_the_declared_range_gives_an_error_and_no_output() -> TestRe
                     Err(ProgramError::InvalidInput(_))
                 ));
             }
+        }
+    }
+    Ok(())
+}
+
+/// The inputs can be coded, so two sharings of them can meet the same masks.
+#[test]
+fn no_stage_multiplies_the_shares_of_an_input() -> TestResult {
+    for reduction in [Reduction::Sum, Reduction::Maximum] {
+        for row_count in [2, 200, 20_000] {
+            let program = build_program(reduction, declare_amount(), row_count)?;
+            let program = Program::Custom(program.for_report_inputs()?);
+            let (context, mut revealed) = (create_context(vec![0, 2]), Vec::new());
+            while let Step::Stage(stage) = program.build_step(&context, &revealed)? {
+                assert!(
+                    !multiplies_input_shares(&stage, &[]),
+                    "reduction={reduction:?}, row_count={row_count}, stage={}",
+                    revealed.len()
+                );
+                revealed.push(bytes::Bytes::new());
+            }
+            assert!(!revealed.is_empty());
         }
     }
     Ok(())

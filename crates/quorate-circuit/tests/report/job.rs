@@ -12,7 +12,7 @@ use quorate_math::PRIME_MODULUS;
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 
-use crate::input_linearity::multiplies_input_shares;
+use crate::input_products::multiplies_input_shares;
 use crate::{Distribution, TestResult};
 
 pub struct Job {

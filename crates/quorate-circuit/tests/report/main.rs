@@ -6,6 +6,8 @@ mod filter_first;
 mod holder_batches;
 mod holders;
 mod input_linearity;
+#[path = "../common/input_products.rs"]
+mod input_products;
 mod job;
 mod mapping;
 mod overflow;
