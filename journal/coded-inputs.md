@@ -121,7 +121,16 @@ Sets and reports as follow-ups run these circuits. The leak was derived, not rep
 
 **The first fix claimed that a user's program has no coded inputs, which was wrong**: as a follow-up it reads the report's. A second model-labelled review found that such a program multiplied them by
 the secret outcome of its range test, and the analysis confirmed it in the first stage. It now opens them under a fresh mask too.
-That review also left a lead: a register decides the sharing of an input that a change of the parties has moved, the plan does not name it, and programs multiply such inputs freely. Nobody has established whether the masks cover that sharing.
+
+**The same leak is open for moved inputs, and release 0.5.0 has it too.** A third review traced it in the code; nobody has reproduced it. Each dealer's process draws the new sharing at random, a register decides its ID,
+and neither the plan nor the labels of PRSS name that ID. After a restore of all machines to before that decision, a program without a preparation reuses its masks on a second sharing, and programs multiply their inputs freely.
+With dealt randomness a total restore renews the continuity value, so only excess rollbacks that keep it leak. This breaks P5.
+
+| fix | what it needs |
+| --- | --- |
+| `reshare_vector` on every input of every program | No agreement, but 8 bytes per element and bank, also for a plain sum. |
+| `reshare_vector` on moved inputs only | All parties must compile the same stages, but each derives `reshared_banks` from its own store. The range tests of old inputs and the bits of 0.1.0 bypass the planner. |
+| **The sharings' IDs in the labels and the binding** | It covers sums and moved inputs at once, and ends the rule about products. A job must know those IDs before its first mask, which needs a model check. |
 
 **The real fix is to endorse the sharing's ID like a plan**, so that a second sharing gets other masks. Until then privacy depends on this property of the circuits.
 

@@ -87,10 +87,14 @@ fn an_amount_outside_the_declared_range_gives_an_error_and_no_output() -> TestRe
 #[test]
 fn no_stage_multiplies_the_shares_of_an_input() -> TestResult {
     for reduction in [Reduction::Sum, Reduction::Maximum] {
-        for row_count in [2, 200, 20_000] {
+        for (row_count, is_dealt) in [(2, true), (200, false), (20_000, true), (20_000, false)] {
             let program = build_program(reduction, declare_amount(), row_count)?;
             let program = Program::Custom(program.for_report_inputs()?);
-            let (context, mut revealed) = (create_context(vec![0, 2]), Vec::new());
+            let context = ProgramContext {
+                is_dealt,
+                ..create_context(vec![0, 2])
+            };
+            let mut revealed = Vec::new();
             while let Step::Stage(stage) = program.build_step(&context, &revealed)? {
                 assert!(
                     !multiplies_input_shares(&stage, &[]),
